@@ -151,6 +151,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
+| [Several endpoints that are cut off from their peers use up a Python call's timeout](bug-python-isolated-endpoints.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
@@ -394,6 +395,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
 | [Four silent endpoints in a row used up a Python call's timeout](bug-python-silent-endpoints.md) | fixed |
 | [The Python client never finished a slow call if it had many endpoints](bug-python-slow-call-repeated.md) | fixed |
+| [A Python call failed on a link with a round trip of over 4 s](bug-python-slow-link.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
 | [An overdue receipt named every node, although only one kept restarting](bug-receipt-blames-every-node.md) | fixed |
 | [A receipt omitted the hold that delayed it](bug-receipt-omits-hold.md) | fixed |

@@ -11,7 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -278,7 +280,21 @@ def test_intermediate_authority_is_a_trust_anchor(certs: Path) -> None:
     ],
 )
 def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch, durations: list[float], timeout: float) -> None:
-    """durations has the seconds that each endpoint needs for a response, on a simulated clock. GetRoutes needs a tenth."""
+    simulate_get(monkeypatch, durations, [duration / 10 for duration in durations], timeout)
+
+
+@pytest.mark.parametrize("durations", [[5.0] * 2, [5.0] * 5, [5.0] * 9, [10.0] * 5, [math.inf] * 3 + [5.0] * 4])
+def test_call_outlasts_slow_probes(monkeypatch: pytest.MonkeyPatch, durations: list[float]) -> None:
+    simulate_get(monkeypatch, durations, durations, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=tidemark.UnavailableError, reason="journal/bug-python-isolated-endpoints.md")
+def test_call_outlasts_isolated_endpoints(monkeypatch: pytest.MonkeyPatch) -> None:
+    simulate_get(monkeypatch, [math.inf] * 3 + [1.0] * 4, [0.1] * 7, 15)
+
+
+def simulate_get(monkeypatch: pytest.MonkeyPatch, durations: list[float], probe_durations: list[float], timeout: float) -> None:
+    """durations and probe_durations have the seconds that each endpoint needs for Get and for GetRoutes, on a simulated clock."""
     now = 0.0
 
     class DeadlineError(grpc.RpcError):  # type: ignore[misc]
@@ -291,18 +307,39 @@ def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch
         def trailing_metadata(self) -> None:
             return None
 
-    def invoke_method(duration: float, method: str, _request: bytes, timeout: float, metadata: object) -> bytes:
-        nonlocal now
-        duration /= 10 if method.endswith("/GetRoutes") else 1
-        now += min(duration, timeout)
-        if duration > timeout:
-            raise DeadlineError
-        return b""
+    class SimulatedMethod:
+        def __init__(self, index: int, method: str) -> None:
+            self.duration = (probe_durations if method.endswith("/GetRoutes") else durations)[index]
+
+        def __call__(self, _request: bytes, timeout: float, metadata: object) -> bytes:
+            nonlocal now
+            now += min(self.duration, timeout)
+            if self.duration > timeout:
+                raise DeadlineError
+            return b""
+
+        def future(self, _request: bytes, timeout: float, metadata: object) -> Mock:
+            future = Mock(end_time=now + self.duration, exception=lambda: None, result=lambda: b"")
+            future.add_done_callback = lambda callback: callback(future)
+            return future
+
+    class SimulatedQueue(list[Mock]):
+        def put(self, future: Mock) -> None:
+            self.append(future)
+            self.sort(key=lambda queued: queued.end_time)
+
+        def get(self, timeout: float) -> Mock:
+            nonlocal now
+            now = min(now + timeout, self[0].end_time)
+            if now < self[0].end_time:
+                raise TimeoutError
+            return self.pop(0)
 
     with serve_calls(lambda *_: b"") as address, Client([address] * len(durations), timeout=timeout) as client:
         client._connection._preferred_index = 0
-        for endpoint, duration in zip(client._connection._endpoints, durations, strict=True):
-            monkeypatch.setattr(endpoint, "get_method", lambda method, duration=duration: partial(invoke_method, duration, method))
+        for index, endpoint in enumerate(client._connection._endpoints):
+            monkeypatch.setattr(endpoint, "get_method", partial(SimulatedMethod, index))
+        monkeypatch.setattr("tidemark._connection.queue", SimpleNamespace(SimpleQueue=SimulatedQueue, Empty=TimeoutError))
         monkeypatch.setattr(time, "monotonic", lambda: now)
         assert client.get(b"key") is None
         monkeypatch.undo()

@@ -148,17 +148,10 @@ class Connection:
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         index, timeout_count = self._preferred_index, 0
-        probe_timeout, failed_probe_count = _ATTEMPT_SECONDS, 0
         while True:
             self.check_open()
-            needs_probe = timeout > first_timeout and len(self._endpoints) > 1  # Only an endpoint that responds gets a long attempt.
-            if needs_probe and (failure := self._probe_endpoint(self._endpoints[index], min(probe_timeout, retry.get_remaining_seconds()))):
-                failed_probe_count += 1
-                if failed_probe_count % len(self._endpoints) == 0:
-                    probe_timeout *= 2
-                index = self._preferred_index = (index + 1) % len(self._endpoints)
-                retry.wait_after_failure(failure)
-                continue
+            if timeout > first_timeout and len(self._endpoints) > 1:  # Only an endpoint that responds gets a long attempt.
+                index = self._find_responsive_endpoint(retry)
             endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
                 invoke = endpoint.get_method(method)
@@ -200,16 +193,20 @@ class Connection:
             if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
 
-    def _probe_endpoint(self, endpoint: Endpoint, timeout: float) -> AttemptError | None:
-        """Return a failure if endpoint is unavailable, or silent for timeout. Any other error is left for the next attempt to report."""
-        try:
-            endpoint.get_method("KeyValue/GetRoutes")(_PROBE_REQUEST.SerializeToString(), timeout=timeout, metadata=self._get_metadata())
-        except ValueError as error:
-            return self._describe_unsent_attempt(endpoint, error)
-        except grpc.RpcError as error:
-            if error.code() in (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.UNAVAILABLE):
-                return AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, str(_decode_failure(endpoint, error)))
-        return None
+    def _find_responsive_endpoint(self, retry: Retry) -> int:
+        """Return the index of the first endpoint that answers a probe. A probe stays open while the next endpoints get theirs."""
+        while True:
+            reason = f"no response from {', '.join(self._addresses)}"
+            results = self._call_concurrently(
+                "KeyValue/GetRoutes", _PROBE_REQUEST, retry.get_remaining_seconds(), _ATTEMPT_SECONDS, repeats=True
+            )
+            with closing(results):
+                for index, result in results:
+                    # An error of the node itself is left for the next attempt to report.
+                    if isinstance(result, bytes) or result.code not in (kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_UNAVAILABLE):
+                        return index
+                    reason = str(result)
+            retry.wait_after_failure(AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, reason))
 
     def _observe_timestamp(self, timestamp: int) -> None:
         with self._timestamp_lock:
