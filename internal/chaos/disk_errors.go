@@ -253,7 +253,9 @@ func runFullDisk(harness *Harness) {
 	})
 
 	harness.PrintProgress("purging the filler")
-	_, err := harness.Client.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
+	_, err := retryAfterSlowSync(harness, func() (client.WriteResult, error) {
+		return harness.Client.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
+	})
 	harness.RequireNoError(err, "purge on a full disk")
 	elapsed := harness.WaitUntil("half of each disk is free", recoveryTimeout, func() error {
 		for _, node := range harness.Cluster.Nodes {

@@ -74,7 +74,9 @@ func (harness *Harness) purgeRepeatedly(load workload.Config, target purgeTarget
 			for workload.SleepFor(ctx, selectSize(harness, 10*time.Millisecond, 30*time.Millisecond)) == nil {
 				cutoff, err := getCutoff()
 				if err == nil {
-					_, err = runner.DeleteRange(harness.Context, span, cutoff)
+					_, err = retryAfterSlowSync(harness, func() (client.WriteResult, error) {
+						return runner.DeleteRange(harness.Context, span, cutoff)
+					})
 				}
 				if err != nil {
 					harness.ReportFailure("purge %s: %v", keys, err)
