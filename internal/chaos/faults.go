@@ -52,8 +52,8 @@ type Faults struct {
 	CrashPurgeStep, CrashPurgeCutoff atomic.Int64
 	// HoldsApply keeps committed entries unapplied.
 	HoldsApply atomic.Bool
-	// SlowSyncEndTime is set by the node: the Unix time at which its last sync above slowSyncThreshold ended.
-	SlowSyncEndTime atomic.Int64
+	// SlowSyncTime is set by the node: the total duration of its finished syncs above slowSyncThreshold.
+	SlowSyncTime atomic.Int64
 }
 
 // NodeSet is a set of node IDs below 4,096.

@@ -14,28 +14,32 @@ const slowSyncThreshold = client.DefaultCutoffTimeout / 10
 
 // recordSync is called at the end of a sync. startTime excludes the injected delays.
 func (faults *Faults) recordSync(startTime time.Time) {
-	if time.Since(startTime) > slowSyncThreshold {
-		faults.SlowSyncEndTime.Store(time.Now().UnixNano())
+	if duration := time.Since(startTime); duration > slowSyncThreshold {
+		faults.SlowSyncTime.Add(int64(duration))
 	}
 }
 
-// hasSlowSyncSince reports whether a slow sync has ended on any node after startTime.
-func (harness *Harness) hasSlowSyncSince(startTime time.Time) bool {
+// measureSlowSyncs returns a function that returns the most time that any one node has spent in slow syncs since this call.
+func (harness *Harness) measureSlowSyncs() func() time.Duration {
 	harness.mutex.Lock()
 	defer harness.mutex.Unlock()
+	initialTimes := map[*Faults]int64{}
 	for _, faults := range harness.faults {
-		if faults.SlowSyncEndTime.Load() > startTime.UnixNano() {
-			return true
-		}
+		initialTimes[faults] = faults.SlowSyncTime.Load()
 	}
-	return false
+	return func() (longest time.Duration) {
+		for faults, initialTime := range initialTimes {
+			longest = max(longest, time.Duration(faults.SlowSyncTime.Load()-initialTime))
+		}
+		return longest
+	}
 }
 
 // retryAfterSlowSync returns the result of call, which needs a default cutoff. A quorum must sync that
 // cutoff, so ErrCutoffTimeout is the correct answer while the machine's disk stalls. A short run
-// then repeats call, but still fails if no sync was slow. A full run never repeats it.
+// then repeats call, but still fails unless slow syncs took half of the timeout. A full run never repeats it.
 func retryAfterSlowSync[Value any](harness *Harness, call func() (Value, error)) (Value, error) {
-	startTime := time.Now()
+	startTime, getSlowSyncTime := time.Now(), harness.measureSlowSyncs()
 	value, firstError := call()
 	if !harness.IsShort || !errors.Is(firstError, client.ErrCutoffTimeout) {
 		return value, firstError
@@ -46,8 +50,8 @@ func retryAfterSlowSync[Value any](harness *Harness, call func() (Value, error))
 		value, err = call()
 	}
 	// A sync is recorded when it ends, which can be long after the first timeout.
-	if err == nil && !harness.hasSlowSyncSince(startTime) {
-		err = fmt.Errorf("no sync took over %v, but %w", slowSyncThreshold, firstError)
+	if slowSyncTime := getSlowSyncTime(); err == nil && slowSyncTime < client.DefaultCutoffTimeout/2 {
+		err = fmt.Errorf("slow syncs took only %v, but %w", slowSyncTime, firstError)
 	}
 	return value, err
 }
