@@ -148,6 +148,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
+| [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
@@ -422,8 +423,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](bug-restart-forgets-corruption.md) | fixed |
 | [The restart before a growth from two nodes to three stopped the cluster](bug-restart-needs-recover.md) | fixed |
 | [The directory refused every report of a machine that was restored with its memory](bug-restored-memory-reports-refused.md) | fixed |
-| [A first segment that was put back hid the rest of the log](bug-returned-segment-hides-log.md) | fixed |
 | [Manifests that returned after later checkpoints lost acknowledged writes](bug-returned-manifest-after-checkpoint.md) | fixed |
+| [A first segment that was put back hid the rest of the log](bug-returned-segment-hides-log.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
 | [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
 | [A repeated `role delete` reported a missing role that a node could still honor](bug-role-delete-repeat.md) | fixed |
@@ -433,6 +434,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [After a `recover`, a Go client whose user lost `monitor` accepted no further route](bug-routes-frozen-without-monitor.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
+| [Short scenarios failed when the disk stalled during a cutoff](bug-scenario-cutoff-timeout.md) | fixed |
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
 | [A contended change of seals timed out](bug-seal-retry-livelock.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
@@ -493,7 +495,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A scan with written_after pays for point-deleted rows every time](bug-written-after-latency.md) | fixed |
 | [A zero timestamp dropped its precondition](bug-zero-timestamp-precondition.md) | fixed |
 | [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
-| [Short scenarios failed when the disk stalled during a cutoff](bug-scenario-cutoff-timeout.md) | fixed |
 | [The Go client's bypass of a former leader never expires](bug-client-old-bypass.md) | refuted |
 | [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | refuted |
 | [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | refuted |
