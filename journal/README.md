@@ -147,12 +147,14 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | open |
 | [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | open |
+| [During an upgrade from `128b67c`, `import` restores point-deleted rows](bug-mixed-import-restores-deleted.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](bug-python-isolated-endpoints.md) | open |
+| [The Python client reports a named purge as refused although its name keeps the cutoff](bug-python-refusal-keeps-claim.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |

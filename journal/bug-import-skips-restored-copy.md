@@ -11,3 +11,6 @@ State: open
 - **Fix.** None was attempted.
 - **Workaround.** Run B after A has ended: all 200 keys then exist.
 - **Test.** `TestImportReportsARestoredCopyThatAnotherMayUndo`, an expected failure.
+
+**Unfinished attempt:** The import checked at its end whether another import could still undo the rows that it had skipped, and a new precondition found an undo behind up to 16 later writes.
+That passed the model test, and also narrowed [two](bug-backup-overwrite-before-undo.md) [bugs](bug-backup-restores-undone-rows.md) of backups. It changes apply, and is not in the product.

@@ -8,3 +8,5 @@ State: open
 - **Cause.** `Join` asks the local replica of the directory, and `CheckGrowth` sees the other voter's flag only as the leader.
 - **Proposed fix.** None.
 - **Test.** `TestKnownBugFollowerWithAShortListRefusesAThirdNode` in `internal/simulation` is expected to fail. It calls `Store.CheckGrowth`, as `Join` does, and not the RPC.
+
+**Unfinished attempt:** A follower admitted the node if its leader's last message permitted the growth. That passed the simulation's tests, but is not in the product.

@@ -23,3 +23,5 @@ If the sender gave up its entries, a snapshot that outlasts the deadline would b
 On five processes, the tester's script found the value on two nodes before and on none after, in one run each. The receipt stayed overdue in both.
 
 **Cost:** During such a rebuild, both nodes copy those entries, and release the rest of their log, once per eighth of the time from the history to the deadline. That was not measured.
+
+**Also left:** Nodes with kept files do not rewrite their logs while a shard has no leader. On real processes, a healthy shard's purged value was still there after 135 s, against a deadline of 45 s. That case has no test.

@@ -10,3 +10,6 @@ State: open
 - **Proposed fix,** not yet checked in the simulation or the exhaustive check. An unwitnessed learner of a sole voter ignores vote requests unless its list has two addresses.
   The tester's script then passed (2 of 2 runs). Its liveness is unchecked.
 - **Test.** `TestKnownBugOldDisksOfAFounderAndItsLearnerElectALeader` in `internal/simulation` is expected to fail. It drops the catch-up and nomination messages that compete with the election.
+
+**Unfinished attempt:** A replica with an unwitnessed disk and a list of other than two addresses flagged its rejoin messages, and a receiver with two voters counted it as having lost data.
+The first learner's promotion waited until its verification was synced. That passed the simulation's tests, but is not in the product. One doubt is that `recover` takes the loss from the learner's own report.

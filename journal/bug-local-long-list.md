@@ -9,3 +9,5 @@ State: open
 - **Proposed fix.** None.
 - **Test.** `TestKnownBugLocalClusterThatStoppedBeforeItsShardsGrewTimesOutAfterAReboot` in `internal/server` is expected to fail. It runs no earlier release: it writes the second node's ID
   into `cluster.json`, and that node's data directory is empty.
+
+**Failed attempt:** `local start` issued recovery permits for shards that appeared never to have grown. With old disks that can give up acknowledged writes without an operator, so it was dropped.

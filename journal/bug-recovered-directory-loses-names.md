@@ -21,3 +21,6 @@ receipt retention would narrow the first case, and needs a second store of names
 
 **Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
 One more field between nodes; stored data keeps its format.
+
+**Failed attempt:** After a recovery, shard leaders copied each named tombstone without a receipt to a directory row, which kept the cutoff beyond `--history`. A model tester showed that
+under any hold that row outlived the rerun's receipt, because partial expiry did not delete it. A later use of the name then had the first run's cutoff, and left rows. The change was dropped.

@@ -16,3 +16,5 @@ State: partly fixed
 - **Test.** `TestPurgeAfterAnUndoRemovesEarlierRows` has the fixed case, and the remainder as an expected failure.
   `TestRandomImportsAndPurgesMatchTheModel` refuses a needless copy.
 - **Cost.** A exits with 1 in the remaining case, also if no second purge exists.
+
+**Failed attempt:** Omitting the copy left an undone row visible in 38 of 160 seeds of the model test.

@@ -21,3 +21,5 @@ State: open
 - **Test.** `TestPurgeAfterAnUndoRemovesEarlierRows` requires the error, and has the surviving row as an expected failure.
   `TestRandomImportsAndPurgesMatchTheModel` allows no such row after an import that has succeeded.
 - **Cost.** Every import that restores a live row exits with 1, also if no second purge exists. It reads each restored row once more.
+
+**Failed attempt:** Deleting the row instead lost a live row in 57 of 160 seeds of the model test.

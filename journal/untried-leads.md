@@ -7,6 +7,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
+| A node of `128b67c` ignores `claims_only` and `releases_claim` from a new client, and runs a purge that is reported as refused. | `purge/named.go` |
+| Concurrent runs of one name that are all refused, or a run that repeats its claim under a new request ID, leave the name claimed. | `purge/named.go` |
+| A named purge with a seal is reported as denied although an earlier attempt has claimed its name. | `/client/` |
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
 | After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
 | Copies of a disk from a joint configuration, or from a growth behind a partition, complete a former quorum. | `replica/small_shards.go` |

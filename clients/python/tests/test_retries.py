@@ -228,6 +228,13 @@ def test_named_purge_is_refused_only_if_its_name_is_unchanged(
         client.delete_range(Span.from_prefix(b"refused/"), name="refused", cutoff=time.time_ns())
 
 
+@pytest.mark.xfail(strict=True, raises=tidemark.PermissionDeniedError, reason="journal/bug-python-refusal-keeps-claim.md")
+def test_refusal_after_a_lost_response_to_a_claim_is_an_interruption(proxy: Proxy, proxied: Client) -> None:
+    proxy.faults = [lambda: None, kv_pb2.ERROR_CODE_PERMISSION_DENIED]
+    with pytest.raises(tidemark.UnavailableError):
+        proxied.delete_range(Span.from_prefix(b"lost-claim-response/"), name="lost-claim-response")
+
+
 def test_failed_rerun_of_a_named_purge_reports_the_cutoff_of_its_claim(client: Client, proxy: Proxy, proxied: Client) -> None:
     span, cutoffs = Span.from_prefix(b"rerun-cutoff/"), []
     proxy.forwards_claims = True
