@@ -136,9 +136,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](bug-acknowledged-value-stays.md) | open |
 | [A backup loaded with `--overwrite` before an import's undo keeps purged rows](bug-backup-overwrite-before-undo.md) | open |
+| [One unflushed live row keeps a purge from freeing a nearly full disk](bug-buffered-row-blocks-reclamation.md) | open |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
+| [A hold that is created on a full disk keeps purges of other rows from freeing it](bug-hold-blocks-full-disk.md) | open |
 | [An import counts a restored copy as present, and another import then deletes it](bug-import-skips-restored-copy.md) | open |
 | [A third node is refused by a follower with two addresses in `--join`](bug-join-refused.md) | open |
 | [A node that lost its manifest does not rebuild a replica that fits on its disk](bug-kept-log-blocks-rebuild.md) | open |
@@ -157,6 +159,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Python client reports a named purge as refused although its name keeps the cutoff](bug-python-refusal-keeps-claim.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
+| [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](bug-split-blocks-full-follower.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
