@@ -856,7 +856,9 @@ type PurgeOptions struct {
 	ReleasesClaim bool `protobuf:"varint,15,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
 	// For a named write: a random number that all requests of one run share. A run frees only its own claim.
 	// If zero, id.client_id is used, which does not separate the runs of one client.
-	RunId         uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The receipt lists the write's point deletes. The server sets it; only log entries of format versions 1 to 5 lack it.
+	ListsKeys     bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +975,13 @@ func (x *PurgeOptions) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *PurgeOptions) GetListsKeys() bool {
+	if x != nil {
+		return x.ListsKeys
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -2678,8 +2687,11 @@ type GetRoutesResponse struct {
 	ClockTimestamp uint64 `protobuf:"fixed64,5,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
 	// The node has not compared its clock with another node's since it started, so clock_timestamp may be far off.
 	IsClockUnchecked bool `protobuf:"varint,6,opt,name=is_clock_unchecked,json=isClockUnchecked,proto3" json:"is_clock_unchecked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version of this API that the node serves. A node ignores the request fields of later versions, so a client
+	// must refuse a node whose version is below its own.
+	ApiVersion    uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
@@ -2754,6 +2766,13 @@ func (x *GetRoutesResponse) GetIsClockUnchecked() bool {
 	return false
 }
 
+func (x *GetRoutesResponse) GetApiVersion() uint32 {
+	if x != nil {
+		return x.ApiVersion
+	}
+	return 0
+}
+
 var File_api_tidemarkpb_kv_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_kv_proto_rawDesc = "" +
@@ -2810,7 +2829,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xad\x03\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xcc\x03\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2827,7 +2846,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\vkeeps_claim\x18\x0e \x01(\bR\n" +
 	"keepsClaim\x12%\n" +
 	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\x12\x15\n" +
-	"\x06run_id\x18\x10 \x01(\x06R\x05runId\"\x8e\x01\n" +
+	"\x06run_id\x18\x10 \x01(\x06R\x05runId\x12\x1d\n" +
+	"\n" +
+	"lists_keys\x18\x14 \x01(\bR\tlistsKeys\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
@@ -2951,7 +2972,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x10GetRoutesRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xfe\x01\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\x9f\x02\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -2959,7 +2980,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp\x12,\n" +
-	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked*\xfc\x03\n" +
+	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x12\x1f\n" +
+	"\vapi_version\x18\x14 \x01(\rR\n" +
+	"apiVersion*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +

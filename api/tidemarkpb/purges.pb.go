@@ -147,15 +147,18 @@ func (ErasureDelayReason) EnumDescriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{1}
 }
 
-// Purge is the receipt of a write that has range deletes.
+// Purge is the receipt of a write that has range deletes or a name. It covers all deletes of that write.
 type Purge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The authenticated caller, or empty without TLS.
 	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
-	// Disjoint, in key order.
-	Spans           []*Span    `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The range deletes: disjoint, in key order.
+	Spans []*Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The point deletes, in key order. Each removes every version below commit_timestamp, whatever the cutoff.
+	Keys [][]byte `protobuf:"bytes,20,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The cutoff of spans. Without spans, it is commit_timestamp - 1.
 	Cutoff          uint64     `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	CommitTimestamp uint64     `protobuf:"fixed64,6,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	State           PurgeState `protobuf:"varint,7,opt,name=state,proto3,enum=tidemark.v1.PurgeState" json:"state,omitempty"`
@@ -225,6 +228,13 @@ func (x *Purge) GetPrincipal() string {
 func (x *Purge) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Purge) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1742,12 +1752,13 @@ var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x90\x03\n" +
+	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xa4\x03\n" +
 	"\x05Purge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12'\n" +
-	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
+	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x12\n" +
+	"\x04keys\x18\x14 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12)\n" +
 	"\x10commit_timestamp\x18\x06 \x01(\x06R\x0fcommitTimestamp\x12-\n" +
 	"\x05state\x18\a \x01(\x0e2\x17.tidemark.v1.PurgeStateR\x05state\x12)\n" +

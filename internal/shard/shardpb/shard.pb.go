@@ -234,7 +234,7 @@ type isCommand_Kind interface {
 }
 
 type Command_Write struct {
-	// A write with range deletes or a precondition. Other writes have a compact encoding.
+	// A purge, or a write with a precondition. Other writes have a compact encoding.
 	Write *tidemarkpb.WriteRequest `protobuf:"bytes,1,opt,name=write,proto3,oneof"`
 }
 
@@ -1795,15 +1795,18 @@ func (x *PreparedWrite) GetCommitResidue() uint32 {
 	return 0
 }
 
-// Receipt records a committed write that has range deletes.
+// Receipt records a committed write that has range deletes or a name.
 type Receipt struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Spans           []*tidemarkpb.Span     `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Cutoff          uint64                 `protobuf:"fixed64,3,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	CommitTimestamp uint64                 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	Name            string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
-	Principal       string                 `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Spans []*tidemarkpb.Span     `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The write's point deletes, in key order.
+	Keys [][]byte `protobuf:"bytes,20,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The cutoff of spans. Without spans, it is commit_timestamp - 1.
+	Cutoff          uint64 `protobuf:"fixed64,3,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	CommitTimestamp uint64 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Name            string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	Principal       string `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Zero if the shard had no GCPolicy yet.
 	ErasureDeadline uint64 `protobuf:"fixed64,7,opt,name=erasure_deadline,json=erasureDeadline,proto3" json:"erasure_deadline,omitempty"`
 	// The timestamp of the Finish that added the receipt, if one did. The directory does not store it.
@@ -1856,6 +1859,13 @@ func (x *Receipt) GetId() *tidemarkpb.RequestId {
 func (x *Receipt) GetSpans() []*tidemarkpb.Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Receipt) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -2630,10 +2640,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\x127\n" +
 	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\x12%\n" +
-	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xdc\x02\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xf0\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x12\n" +
+	"\x04keys\x18\x14 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1c\n" +

@@ -165,7 +165,7 @@ class SealChange(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "lists_keys")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -178,6 +178,7 @@ class PurgeOptions(_message.Message):
     KEEPS_CLAIM_FIELD_NUMBER: _ClassVar[int]
     RELEASES_CLAIM_FIELD_NUMBER: _ClassVar[int]
     RUN_ID_FIELD_NUMBER: _ClassVar[int]
+    LISTS_KEYS_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_large: bool
     principal: str
@@ -190,7 +191,8 @@ class PurgeOptions(_message.Message):
     keeps_claim: bool
     releases_claim: bool
     run_id: int
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ...) -> None: ...
+    lists_keys: bool
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., lists_keys: bool = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")
@@ -473,17 +475,19 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "api_version")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_UNCHECKED_FIELD_NUMBER: _ClassVar[int]
+    API_VERSION_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     node_id: int
     cluster_id: int
     clock_timestamp: int
     is_clock_unchecked: bool
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ...) -> None: ...
+    api_version: int
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., api_version: _Optional[int] = ...) -> None: ...

@@ -38,11 +38,12 @@ ERASURE_DELAY_REASON_RESTORED_DISK: ErasureDelayReason
 ERASURE_DELAY_REASON_RECOVERY: ErasureDelayReason
 
 class Purge(_message.Message):
-    __slots__ = ("id", "name", "principal", "spans", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids")
+    __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     SPANS_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -54,6 +55,7 @@ class Purge(_message.Message):
     name: str
     principal: str
     spans: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Span]
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
     cutoff: int
     commit_timestamp: int
     state: PurgeState
@@ -61,7 +63,7 @@ class Purge(_message.Message):
     erased_timestamp: int
     delays: _containers.RepeatedCompositeFieldContainer[ErasureDelay]
     recovery_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ErasureDelay(_message.Message):
     __slots__ = ("reason", "message", "node_ids", "hold_name")
