@@ -525,9 +525,11 @@ type ClusterStatus struct {
 	// The available shards that refuse puts.
 	PutRefusingShardCount uint32 `protobuf:"varint,11,opt,name=put_refusing_shard_count,json=putRefusingShardCount,proto3" json:"put_refusing_shard_count,omitempty"`
 	// Why the cluster tolerates fewer failures than usual even when every node runs, and the nodes' given_up_writes.
-	Warnings      []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The number of voters of each shard. A warning names the exceptions in a cluster that was upgraded while it grew.
+	ReplicationFactor uint32 `protobuf:"varint,20,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -642,6 +644,13 @@ func (x *ClusterStatus) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetReplicationFactor() uint32 {
+	if x != nil {
+		return x.ReplicationFactor
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1308,9 +1317,11 @@ func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetFoundersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of founders, and so of each shard's voters: 1, 3 or 5. Zero means 5.
+	ReplicationFactor uint32 `protobuf:"varint,1,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetFoundersRequest) Reset() {
@@ -1341,6 +1352,13 @@ func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetFoundersRequest.ProtoReflect.Descriptor instead.
 func (*GetFoundersRequest) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetFoundersRequest) GetReplicationFactor() uint32 {
+	if x != nil {
+		return x.ReplicationFactor
+	}
+	return 0
 }
 
 type GetFoundersResponse struct {
@@ -1750,9 +1768,11 @@ func (x *JoinRequest) GetMaxVersion() uint32 {
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new node's identity, and where it finds the directory, in the directory's encoding.
-	Registration  []byte `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registration []byte `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// The fewest voters that a shard of the cluster has.
+	ReplicationFactor uint32 `protobuf:"varint,2,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -1790,6 +1810,13 @@ func (x *JoinResponse) GetRegistration() []byte {
 		return x.Registration
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetReplicationFactor() uint32 {
+	if x != nil {
+		return x.ReplicationFactor
+	}
+	return 0
 }
 
 var File_api_tidemarkpb_admin_proto protoreflect.FileDescriptor
@@ -1853,7 +1880,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"last_index\x18\r \x01(\x04R\tlastIndex\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xaa\x04\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd9\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1869,7 +1896,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\n" +
 	" \x01(\rR\x06nodeId\x127\n" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
-	"\bwarnings\x18\f \x03(\tR\bwarnings\"\xeb\x04\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\x12-\n" +
+	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\"\xeb\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1919,8 +1947,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"2\n" +
 	"\x16FinalizeVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
-	"\x17FinalizeVersionResponse\"\x14\n" +
-	"\x12GetFoundersRequest\"-\n" +
+	"\x17FinalizeVersionResponse\"C\n" +
+	"\x12GetFoundersRequest\x12-\n" +
+	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"-\n" +
 	"\x13GetFoundersResponse\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\tR\x06tokens\".\n" +
 	"\x14CreateClusterRequest\x12\x16\n" +
@@ -1956,9 +1985,10 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vmax_version\x18\x04 \x01(\rR\n" +
-	"maxVersion\"2\n" +
+	"maxVersion\"a\n" +
 	"\fJoinResponse\x12\"\n" +
-	"\fregistration\x18\x01 \x01(\fR\fregistration2\x96\x03\n" +
+	"\fregistration\x18\x01 \x01(\fR\fregistration\x12-\n" +
+	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\x96\x03\n" +
 	"\x05Admin\x12K\n" +
 	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12T\n" +
 	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +

@@ -307,7 +307,7 @@ const (
 //
 // Formation creates a cluster and adds nodes to it. Only nodes may call Probe and Join.
 type FormationClient interface {
-	// GetFounders returns the tokens of the first five nodes in --join. It fails with UNAVAILABLE unless all of them
+	// GetFounders returns the tokens of the first replication_factor nodes in --join. It fails with UNAVAILABLE unless the first five
 	// answer, and with ALREADY_EXISTS if a node in --join belongs to a cluster.
 	GetFounders(ctx context.Context, in *GetFoundersRequest, opts ...grpc.CallOption) (*GetFoundersResponse, error)
 	// CreateCluster creates a cluster of exactly the data directories with those tokens. A retry returns the same
@@ -373,7 +373,7 @@ func (c *formationClient) Join(ctx context.Context, in *JoinRequest, opts ...grp
 //
 // Formation creates a cluster and adds nodes to it. Only nodes may call Probe and Join.
 type FormationServer interface {
-	// GetFounders returns the tokens of the first five nodes in --join. It fails with UNAVAILABLE unless all of them
+	// GetFounders returns the tokens of the first replication_factor nodes in --join. It fails with UNAVAILABLE unless the first five
 	// answer, and with ALREADY_EXISTS if a node in --join belongs to a cluster.
 	GetFounders(context.Context, *GetFoundersRequest) (*GetFoundersResponse, error)
 	// CreateCluster creates a cluster of exactly the data directories with those tokens. A retry returns the same
