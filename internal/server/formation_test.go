@@ -64,7 +64,7 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, err)
 	for expectedMessage, changed := range map[string][]byte{
 		"checksum mismatch": bytes.Replace(content, []byte(`"node_id": 7`), []byte(`"node_id": 3`), 1),
-		"format version 6":  bytes.Replace(content, []byte(`"format_version": 5`), []byte(`"format_version": 6`), 1),
+		"format version 7":  bytes.Replace(content, []byte(`"format_version": 6`), []byte(`"format_version": 7`), 1),
 		"unexpected end":    nil,
 	} {
 		require.NoError(t, os.WriteFile(path, changed, 0o600))
@@ -87,7 +87,7 @@ func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
 			require.Equal(t, nodeIdentity{FormatVersion: 5, Token: "token", ClusterID: 5, NodeID: 7, Checksum: opened.Checksum}, opened)
 			content, err := os.ReadFile(filepath.Join(directory, identityFileName))
 			require.NoError(t, err)
-			require.Contains(t, string(content), `"format_version": 5`)
+			require.Contains(t, string(content), `"format_version": 6`)
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 const (
 	identityFileName = "IDENTITY"
 	// identityFormatVersion covers the whole directory: a release refuses a higher one before it opens any other file.
-	identityFormatVersion = 5
+	identityFormatVersion = 6
 )
 
 // nodeIdentity is the JSON content of the identity file.

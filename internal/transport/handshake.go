@@ -19,7 +19,7 @@ const (
 	// its first byte.
 	magic = "\xf7TIDEMK"
 	// ProtocolVersion is the only version of the peer protocol that this build speaks.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 
 	// tlsRecordPrefix is the start of a TLS handshake, read as hello.MinVersion.
 	tlsRecordPrefix = 0x0316
