@@ -91,7 +91,9 @@ type Role struct {
 	// Permits creating and releasing holds.
 	HoldSpans []*Span `protobuf:"bytes,7,rep,name=hold_spans,json=holdSpans,proto3" json:"hold_spans,omitempty"`
 	// Permits creating and removing seals, and PurgeOptions.seal.
-	SealSpans     []*Span `protobuf:"bytes,8,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
+	SealSpans []*Span `protobuf:"bytes,8,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
+	// With read_spans, permits reads at timestamps before the history, which only a hold keeps readable.
+	ReadHeldSpans []*Span `protobuf:"bytes,9,rep,name=read_held_spans,json=readHeldSpans,proto3" json:"read_held_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *Role) GetHoldSpans() []*Span {
 func (x *Role) GetSealSpans() []*Span {
 	if x != nil {
 		return x.SealSpans
+	}
+	return nil
+}
+
+func (x *Role) GetReadHeldSpans() []*Span {
+	if x != nil {
+		return x.ReadHeldSpans
 	}
 	return nil
 }
@@ -371,7 +380,7 @@ var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xfa\x02\n" +
+	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb5\x03\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x120\n" +
@@ -384,7 +393,8 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
 	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\x120\n" +
 	"\n" +
-	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"Z\n" +
+	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\x129\n" +
+	"\x0fread_held_spans\x18\t \x03(\v2\x11.tidemark.v1.SpanR\rreadHeldSpans\"Z\n" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\x12%\n" +
 	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"\x12\n" +
@@ -437,21 +447,22 @@ var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	6,  // 3: tidemark.v1.Role.allow_large_spans:type_name -> tidemark.v1.Span
 	6,  // 4: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
 	6,  // 5: tidemark.v1.Role.seal_spans:type_name -> tidemark.v1.Span
-	1,  // 6: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
-	0,  // 7: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
-	1,  // 8: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	7,  // 9: tidemark.v1.ChangeRoleRequest.fence:type_name -> tidemark.v1.Fence
-	3,  // 10: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	5,  // 11: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	4,  // 12: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
-	2,  // 13: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2,  // 14: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	2,  // 15: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 6: tidemark.v1.Role.read_held_spans:type_name -> tidemark.v1.Span
+	1,  // 7: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
+	0,  // 8: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
+	1,  // 9: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
+	7,  // 10: tidemark.v1.ChangeRoleRequest.fence:type_name -> tidemark.v1.Fence
+	3,  // 11: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	5,  // 12: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	4,  // 13: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
+	2,  // 14: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2,  // 15: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	2,  // 16: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }

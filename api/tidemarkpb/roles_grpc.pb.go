@@ -35,8 +35,8 @@ type RolesClient interface {
 	ListRoles(ctx context.Context, in *ListRolesRequest, opts ...grpc.CallOption) (*RoleList, error)
 	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(ctx context.Context, in *ChangeRoleRequest, opts ...grpc.CallOption) (*RoleList, error)
-	// WaitForRoles returns once every node enforces the current roles, and has answered the requests
-	// that it admitted under earlier ones. Otherwise it fails with UNAVAILABLE, and names the nodes.
+	// WaitForRoles returns once every shard has logged the version of the current roles, and has decided
+	// the writes that earlier ones authorized. Otherwise it fails with UNAVAILABLE, and names a shard.
 	WaitForRoles(ctx context.Context, in *WaitForRolesRequest, opts ...grpc.CallOption) (*RoleList, error)
 }
 
@@ -89,8 +89,8 @@ type RolesServer interface {
 	ListRoles(context.Context, *ListRolesRequest) (*RoleList, error)
 	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(context.Context, *ChangeRoleRequest) (*RoleList, error)
-	// WaitForRoles returns once every node enforces the current roles, and has answered the requests
-	// that it admitted under earlier ones. Otherwise it fails with UNAVAILABLE, and names the nodes.
+	// WaitForRoles returns once every shard has logged the version of the current roles, and has decided
+	// the writes that earlier ones authorized. Otherwise it fails with UNAVAILABLE, and names a shard.
 	WaitForRoles(context.Context, *WaitForRolesRequest) (*RoleList, error)
 	mustEmbedUnimplementedRolesServer()
 }

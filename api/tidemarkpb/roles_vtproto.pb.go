@@ -49,6 +49,18 @@ func (m *Role) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReadHeldSpans) > 0 {
+		for iNdEx := len(m.ReadHeldSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReadHeldSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if len(m.SealSpans) > 0 {
 		for iNdEx := len(m.SealSpans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SealSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -367,6 +379,12 @@ func (m *Role) SizeVT() (n int) {
 	}
 	if len(m.SealSpans) > 0 {
 		for _, e := range m.SealSpans {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReadHeldSpans) > 0 {
+		for _, e := range m.ReadHeldSpans {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -729,6 +747,40 @@ func (m *Role) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SealSpans = append(m.SealSpans, &Span{})
 			if err := m.SealSpans[len(m.SealSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHeldSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadHeldSpans = append(m.ReadHeldSpans, &Span{})
+			if err := m.ReadHeldSpans[len(m.ReadHeldSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1405,6 +1457,40 @@ func (m *Role) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SealSpans = append(m.SealSpans, &Span{})
 			if err := m.SealSpans[len(m.SealSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHeldSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadHeldSpans = append(m.ReadHeldSpans, &Span{})
+			if err := m.ReadHeldSpans[len(m.ReadHeldSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

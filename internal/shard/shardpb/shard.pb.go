@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_FinishSplit
 	//	*Command_ChangeSeals
+	//	*Command_SetRequestPolicy
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,6 +230,15 @@ func (x *Command) GetChangeSeals() *ChangeSeals {
 	return nil
 }
 
+func (x *Command) GetSetRequestPolicy() *RequestPolicy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetRequestPolicy); ok {
+			return x.SetRequestPolicy
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -299,6 +309,11 @@ type Command_ChangeSeals struct {
 	ChangeSeals *ChangeSeals `protobuf:"bytes,24,opt,name=change_seals,json=changeSeals,proto3,oneof"`
 }
 
+type Command_SetRequestPolicy struct {
+	// Replaces each part that has a lower version.
+	SetRequestPolicy *RequestPolicy `protobuf:"bytes,50,opt,name=set_request_policy,json=setRequestPolicy,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -330,6 +345,8 @@ func (*Command_Cancel) isCommand_Kind() {}
 func (*Command_FinishSplit) isCommand_Kind() {}
 
 func (*Command_ChangeSeals) isCommand_Kind() {}
+
+func (*Command_SetRequestPolicy) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -1002,8 +1019,11 @@ type HoldRecord struct {
 	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
 	// How long the hold lasts from that change, on a monotonic clock. Zero means until it is released.
 	RemainingNanoseconds int64 `protobuf:"varint,3,opt,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The owner of an expiring hold needs the read-held permission below this timestamp. The directory stores 1, and a shard raises
+	// that to its requested_gc_threshold when it first logs the hold. Zero in legal holds, and in those of format version 5.
+	HistoryStart  uint64 `protobuf:"fixed64,4,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldRecord) Reset() {
@@ -1057,6 +1077,190 @@ func (x *HoldRecord) GetRemainingNanoseconds() int64 {
 	return 0
 }
 
+func (x *HoldRecord) GetHistoryStart() uint64 {
+	if x != nil {
+		return x.HistoryStart
+	}
+	return 0
+}
+
+// RequestPolicy is what a shard knows about the settings that admit requests. Each part may be unset.
+type RequestPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard refuses a user's request that older roles have authorized.
+	RolesVersion *SettingVersion `protobuf:"bytes,1,opt,name=roles_version,json=rolesVersion,proto3" json:"roles_version,omitempty"`
+	// In a shard's state: the timestamp of the command that set roles_version.
+	RolesTimestamp uint64       `protobuf:"fixed64,2,opt,name=roles_timestamp,json=rolesTimestamp,proto3" json:"roles_timestamp,omitempty"`
+	Limits         *PurgeLimits `protobuf:"bytes,3,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RequestPolicy) Reset() {
+	*x = RequestPolicy{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestPolicy) ProtoMessage() {}
+
+func (x *RequestPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestPolicy.ProtoReflect.Descriptor instead.
+func (*RequestPolicy) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RequestPolicy) GetRolesVersion() *SettingVersion {
+	if x != nil {
+		return x.RolesVersion
+	}
+	return nil
+}
+
+func (x *RequestPolicy) GetRolesTimestamp() uint64 {
+	if x != nil {
+		return x.RolesTimestamp
+	}
+	return 0
+}
+
+func (x *RequestPolicy) GetLimits() *PurgeLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// SettingVersion orders the values of one setting of the directory.
+type SettingVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each recovery, which may lower the sequence.
+	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingVersion) Reset() {
+	*x = SettingVersion{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingVersion) ProtoMessage() {}
+
+func (x *SettingVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingVersion.ProtoReflect.Descriptor instead.
+func (*SettingVersion) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SettingVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SettingVersion) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type PurgeLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *SettingVersion        `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxShardCount uint32                 `protobuf:"varint,3,opt,name=max_shard_count,json=maxShardCount,proto3" json:"max_shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeLimits) Reset() {
+	*x = PurgeLimits{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeLimits) ProtoMessage() {}
+
+func (x *PurgeLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeLimits.ProtoReflect.Descriptor instead.
+func (*PurgeLimits) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PurgeLimits) GetVersion() *SettingVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *PurgeLimits) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *PurgeLimits) GetMaxShardCount() uint32 {
+	if x != nil {
+		return x.MaxShardCount
+	}
+	return 0
+}
+
 // Split moves [keys[i], keys[i+1]) to the new shard shard_ids[i].
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1276,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1288,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1301,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -1139,7 +1343,7 @@ type FinishSplit struct {
 
 func (x *FinishSplit) Reset() {
 	*x = FinishSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1355,7 @@ func (x *FinishSplit) String() string {
 func (*FinishSplit) ProtoMessage() {}
 
 func (x *FinishSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1368,7 @@ func (x *FinishSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSplit.ProtoReflect.Descriptor instead.
 func (*FinishSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishSplit) GetIndex() uint64 {
@@ -1187,7 +1391,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1403,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1416,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -1247,7 +1451,7 @@ type ReleaseReceipts struct {
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1463,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1476,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -1292,7 +1496,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1508,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1521,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -1351,7 +1555,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1567,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1580,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -1442,7 +1646,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1658,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1671,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -1506,7 +1710,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1722,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1735,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1574,7 +1778,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1790,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1803,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1636,7 +1840,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1852,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1865,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1725,7 +1929,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1941,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1954,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1821,7 +2025,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2037,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2050,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1957,7 +2161,8 @@ type Metadata struct {
 	// The threshold of the last AdvanceGC, before holds and unresolved writes limited it.
 	RequestedGcThreshold uint64 `protobuf:"fixed64,35,opt,name=requested_gc_threshold,json=requestedGcThreshold,proto3" json:"requested_gc_threshold,omitempty"`
 	// The lowest readable timestamp, if it is above gc_threshold.
-	ReadThreshold uint64 `protobuf:"fixed64,37,opt,name=read_threshold,json=readThreshold,proto3" json:"read_threshold,omitempty"`
+	ReadThreshold uint64         `protobuf:"fixed64,37,opt,name=read_threshold,json=readThreshold,proto3" json:"read_threshold,omitempty"`
+	RequestPolicy *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
 	// In log order.
 	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1966,7 +2171,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2183,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2196,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -2141,6 +2346,13 @@ func (x *Metadata) GetReadThreshold() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetRequestPolicy() *RequestPolicy {
+	if x != nil {
+		return x.RequestPolicy
+	}
+	return nil
+}
+
 func (x *Metadata) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
@@ -2161,7 +2373,7 @@ type SealRemoval struct {
 
 func (x *SealRemoval) Reset() {
 	*x = SealRemoval{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2385,7 @@ func (x *SealRemoval) String() string {
 func (*SealRemoval) ProtoMessage() {}
 
 func (x *SealRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2398,7 @@ func (x *SealRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRemoval.ProtoReflect.Descriptor instead.
 func (*SealRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SealRemoval) GetStart() []byte {
@@ -2222,7 +2434,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2446,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2459,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -2284,7 +2496,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2508,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2521,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2347,7 +2559,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2571,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2584,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2424,7 +2636,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2648,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2661,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2505,7 +2717,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xef\a\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xc1\b\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -2524,7 +2736,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
 	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplit\x12C\n" +
-	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSealsB\x06\n" +
+	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSeals\x12P\n" +
+	"\x12set_request_policy\x182 \x01(\v2 .tidemark.shard.v1.RequestPolicyH\x00R\x10setRequestPolicyB\x06\n" +
 	"\x04kind\"\x88\x02\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
@@ -2578,12 +2791,26 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13history_nanoseconds\x18\x02 \x01(\x03R\x12historyNanoseconds\x12@\n" +
 	"\x1cerasure_deadline_nanoseconds\x18\x03 \x01(\x03R\x1aerasureDeadlineNanoseconds\x123\n" +
 	"\x05holds\x18\x04 \x03(\v2\x1d.tidemark.shard.v1.HoldRecordR\x05holds\x12K\n" +
-	"\"first_erasure_deadline_nanoseconds\x18\x05 \x01(\x03R\x1ffirstErasureDeadlineNanoseconds\"\x82\x01\n" +
+	"\"first_erasure_deadline_nanoseconds\x18\x05 \x01(\x03R\x1ffirstErasureDeadlineNanoseconds\"\xa7\x01\n" +
 	"\n" +
 	"HoldRecord\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x123\n" +
-	"\x15remaining_nanoseconds\x18\x03 \x01(\x03R\x14remainingNanoseconds\"\x83\x01\n" +
+	"\x15remaining_nanoseconds\x18\x03 \x01(\x03R\x14remainingNanoseconds\x12#\n" +
+	"\rhistory_start\x18\x04 \x01(\x06R\fhistoryStart\"\xb8\x01\n" +
+	"\rRequestPolicy\x12F\n" +
+	"\rroles_version\x18\x01 \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\x12'\n" +
+	"\x0froles_timestamp\x18\x02 \x01(\x06R\x0erolesTimestamp\x126\n" +
+	"\x06limits\x18\x03 \x01(\v2\x1e.tidemark.shard.v1.PurgeLimitsR\x06limits\"L\n" +
+	"\x0eSettingVersion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8f\x01\n" +
+	"\vPurgeLimits\x12;\n" +
+	"\aversion\x18\x01 \x01(\v2!.tidemark.shard.v1.SettingVersionR\aversion\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12&\n" +
+	"\x0fmax_shard_count\x18\x03 \x01(\rR\rmaxShardCount\"\x83\x01\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2653,7 +2880,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\x82\t\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xcb\t\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2677,7 +2904,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12C\n" +
 	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x124\n" +
 	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12%\n" +
-	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12;\n" +
+	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12G\n" +
+	"\x0erequest_policy\x18& \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
 	"recoveries\"S\n" +
@@ -2720,7 +2948,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2733,88 +2961,96 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*AdvanceGC)(nil),                    // 8: tidemark.shard.v1.AdvanceGC
 	(*GCPolicy)(nil),                     // 9: tidemark.shard.v1.GCPolicy
 	(*HoldRecord)(nil),                   // 10: tidemark.shard.v1.HoldRecord
-	(*Split)(nil),                        // 11: tidemark.shard.v1.Split
-	(*FinishSplit)(nil),                  // 12: tidemark.shard.v1.FinishSplit
-	(*ChangeReplicas)(nil),               // 13: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 14: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 15: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 16: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 17: tidemark.shard.v1.RejoinRecord
-	(*Recovery)(nil),                     // 18: tidemark.shard.v1.Recovery
-	(*Membership)(nil),                   // 19: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 20: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 21: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 22: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 23: tidemark.shard.v1.Metadata
-	(*SealRemoval)(nil),                  // 24: tidemark.shard.v1.SealRemoval
-	(*ExpiredRequests)(nil),              // 25: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 26: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 27: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 28: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 29: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 30: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 31: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 32: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 33: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardRecovery)(nil),     // 34: tidemark.v1.ShardRecovery
-	(*tidemarkpb.ShardDescriptor)(nil),   // 35: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 36: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 37: tidemark.v1.ErrorCode
+	(*RequestPolicy)(nil),                // 11: tidemark.shard.v1.RequestPolicy
+	(*SettingVersion)(nil),               // 12: tidemark.shard.v1.SettingVersion
+	(*PurgeLimits)(nil),                  // 13: tidemark.shard.v1.PurgeLimits
+	(*Split)(nil),                        // 14: tidemark.shard.v1.Split
+	(*FinishSplit)(nil),                  // 15: tidemark.shard.v1.FinishSplit
+	(*ChangeReplicas)(nil),               // 16: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 17: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 18: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 19: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 20: tidemark.shard.v1.RejoinRecord
+	(*Recovery)(nil),                     // 21: tidemark.shard.v1.Recovery
+	(*Membership)(nil),                   // 22: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 23: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 24: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 25: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 26: tidemark.shard.v1.Metadata
+	(*SealRemoval)(nil),                  // 27: tidemark.shard.v1.SealRemoval
+	(*ExpiredRequests)(nil),              // 28: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 29: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 30: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 31: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 32: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 33: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 34: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 35: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 36: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardRecovery)(nil),     // 37: tidemark.v1.ShardRecovery
+	(*tidemarkpb.ShardDescriptor)(nil),   // 38: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 39: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 40: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	29, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	32, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
 	5,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
 	8,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
-	11, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	13, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	14, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	15, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	16, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	14, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
+	16, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	17, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	18, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	19, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
 	9,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
 	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
-	12, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
+	15, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
 	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
-	29, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	30, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	4,  // 18: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	31, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	30, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	30, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	30, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	31, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
-	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	32, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	33, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	34, // 27: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
-	35, // 28: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	17, // 29: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	29, // 30: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	36, // 31: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	29, // 32: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	30, // 33: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	31, // 34: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	35, // 35: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	20, // 36: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	21, // 37: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	22, // 38: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	27, // 39: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	17, // 40: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	26, // 41: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
-	9,  // 42: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	25, // 43: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	24, // 44: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
-	18, // 45: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	28, // 46: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	37, // 47: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	11, // 16: tidemark.shard.v1.Command.set_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	32, // 17: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	33, // 18: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	4,  // 19: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
+	34, // 20: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	33, // 21: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	33, // 22: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	33, // 23: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	34, // 24: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	10, // 25: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	35, // 26: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	12, // 27: tidemark.shard.v1.RequestPolicy.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	13, // 28: tidemark.shard.v1.RequestPolicy.limits:type_name -> tidemark.shard.v1.PurgeLimits
+	12, // 29: tidemark.shard.v1.PurgeLimits.version:type_name -> tidemark.shard.v1.SettingVersion
+	36, // 30: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	37, // 31: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
+	38, // 32: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	20, // 33: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	32, // 34: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	39, // 35: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	32, // 36: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	33, // 37: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	34, // 38: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	38, // 39: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	23, // 40: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	24, // 41: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	25, // 42: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	30, // 43: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	20, // 44: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	29, // 45: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	9,  // 46: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	28, // 47: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	27, // 48: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	11, // 49: tidemark.shard.v1.Metadata.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	21, // 50: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	31, // 51: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	40, // 52: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2839,6 +3075,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_FinishSplit)(nil),
 		(*Command_ChangeSeals)(nil),
+		(*Command_SetRequestPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2846,7 +3083,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -450,7 +450,9 @@ type VoterReport struct {
 	// That of the replica's last applied Rejoin.
 	RejoinTimestamp uint64 `protobuf:"fixed64,41,opt,name=rejoin_timestamp,json=rejoinTimestamp,proto3" json:"rejoin_timestamp,omitempty"`
 	// The rejoins in the replica's checkpoint and log.
-	Rejoins       []*shardpb.RejoinRecord `protobuf:"bytes,42,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
+	Rejoins []*shardpb.RejoinRecord `protobuf:"bytes,42,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
+	// The highest RequestPolicy.roles_version that the replica has logged.
+	RolesVersion  *shardpb.SettingVersion `protobuf:"bytes,43,opt,name=roles_version,json=rolesVersion,proto3" json:"roles_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *VoterReport) GetRejoinTimestamp() uint64 {
 func (x *VoterReport) GetRejoins() []*shardpb.RejoinRecord {
 	if x != nil {
 		return x.Rejoins
+	}
+	return nil
+}
+
+func (x *VoterReport) GetRolesVersion() *shardpb.SettingVersion {
+	if x != nil {
+		return x.RolesVersion
 	}
 	return nil
 }
@@ -750,7 +759,7 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
-	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xbf\x04\n" +
+	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\x87\x05\n" +
 	"\vVoterReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -770,7 +779,8 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0frejoin_checksum\x18\r \x01(\x04R\x0erejoinChecksum\x12 \n" +
 	"\vincarnation\x18( \x01(\x06R\vincarnation\x12)\n" +
 	"\x10rejoin_timestamp\x18) \x01(\x06R\x0frejoinTimestamp\x129\n" +
-	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"H\n" +
+	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x12F\n" +
+	"\rroles_version\x18+ \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\"H\n" +
 	"\rSkippedSplits\x127\n" +
 	"\x06splits\x18\x01 \x03(\v2\x1f.tidemark.store.v1.SkippedSplitR\x06splits\"\xa5\x01\n" +
 	"\fSkippedSplit\x12\x1d\n" +
@@ -804,19 +814,21 @@ var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SkippedSplit)(nil),             // 7: tidemark.store.v1.SkippedSplit
 	(*tidemarkpb.ShardRecovery)(nil), // 8: tidemark.v1.ShardRecovery
 	(*shardpb.RejoinRecord)(nil),     // 9: tidemark.shard.v1.RejoinRecord
+	(*shardpb.SettingVersion)(nil),   // 10: tidemark.shard.v1.SettingVersion
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
-	8, // 1: tidemark.store.v1.DataLoss.replacements:type_name -> tidemark.v1.ShardRecovery
-	5, // 2: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	9, // 3: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	7, // 4: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
-	3, // 5: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
+	8,  // 1: tidemark.store.v1.DataLoss.replacements:type_name -> tidemark.v1.ShardRecovery
+	5,  // 2: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
+	9,  // 3: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	10, // 4: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	7,  // 5: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
+	3,  // 6: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
