@@ -51,6 +51,8 @@ type Checker struct {
 	absenceByVersion map[versionID]*absence
 	// prunedTimestamp is the lowest timestamp at which the model is complete.
 	prunedTimestamp uint64
+	// loads is empty unless Check has set it.
+	loads loadModel
 }
 
 // New returns a checker for a store that holds no rows, or only rows marked PreexistingValue.
@@ -61,6 +63,10 @@ func New(options Options) *Checker {
 // Check checks a complete history.
 func Check(history History) Report {
 	checker := New(Options{RecordsLateWrites: true})
+	checker.loads = newLoadModel(history)
+	for key := range checker.loads.keys { // A scan checks the absence of known keys only.
+		checker.getOrCreateKey(key)
+	}
 	for index := range history.Writes {
 		checker.AddWrite(&history.Writes[index])
 	}
@@ -68,7 +74,9 @@ func Check(history History) Report {
 		checker.AddRead(&history.Reads[index])
 	}
 	checker.checkObservedOrder(history)
-	checker.checkSeals(history)
+	withLoadedRows := history
+	withLoadedRows.Writes = slices.Concat(history.Writes, convertLoadsToPuts(history.Loads))
+	checker.checkSeals(withLoadedRows)
 	checker.Finish()
 	checker.checkFailedPreconditions(history)
 	return checker.report
@@ -118,6 +126,7 @@ func (checker *Checker) Finish() Report {
 		checker.Advance(infiniteTime)
 	}
 	checker.checkAbsences()
+	checker.checkLoadedKeys()
 	for _, deletion := range checker.rangeDeletes {
 		checker.recordLateWriteWindow(deletion)
 	}

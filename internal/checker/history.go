@@ -112,6 +112,7 @@ type History struct {
 	Writes      []Write
 	Reads       []Read
 	SealChanges []SealChange
+	Loads       []Load
 }
 
 // ViolationKind names the guarantee that a history breaks.

@@ -31,7 +31,8 @@ func (checker *Checker) checkFailedPreconditions(history History) {
 			continue
 		}
 		versions := checker.getOrCreateKey(write.Precondition.Key)
-		if write.FoundTimestamp == write.Precondition.Timestamp || !versions.canHaveFoundState(write, history.Writes) {
+		isLoaded := checker.loads.hasOrigin(write.Precondition.Key, write.FoundTimestamp, write.EndTime)
+		if write.FoundTimestamp == write.Precondition.Timestamp || !isLoaded && !versions.canHaveFoundState(write, history.Writes) {
 			checker.reportViolation(KindPrecondition, "key %q: a write from %v to %v expected version %d, and failed with version %d (0 is absent); %v",
 				write.Precondition.Key, write.StartTime, write.EndTime, write.Precondition.Timestamp, write.FoundTimestamp, versions)
 		}

@@ -99,6 +99,9 @@ func (checker *Checker) checkKey(read *Read, key string, history *keyHistory, ro
 	if row != nil && row.Value == PreexistingValue && !read.isPrecondition {
 		row = nil
 	}
+	if checker.loads.deferRead(read, key, row) {
+		return
+	}
 	count := history.countVersions(read.Timestamp)
 	newest := read.findNewestVersion(history.versions[:count], row)
 	kind := checker.compareRow(read, key, history, newest, row)
