@@ -38,7 +38,7 @@ func (descriptor *ShardDescriptor) MayHaveGivenUp(purge *Purge) bool {
 			break
 		}
 		if recovery.KeptThrough != 0 && purge.CommitTimestamp > recovery.KeptThrough || slices.Contains(recovery.UnresolvedPurges, idSuffix) {
-			return slices.ContainsFunc(purge.Spans, func(span *Span) bool { return span.GetKeySpan().Overlaps(descriptor.GetKeySpan()) })
+			return purge.OverlapsSpan(descriptor.GetKeySpan())
 		}
 	}
 	return false

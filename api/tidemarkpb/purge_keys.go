@@ -7,9 +7,38 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
+// MaxPurgeKeyBytes limits the keys of a purge's point deletes, which its receipt lists.
+const MaxPurgeKeyBytes = 1 << 20
+
 // IsPurge reports whether the write gets a receipt: it has range deletes or a name. request may be nil.
 func (request *WriteRequest) IsPurge() bool {
 	return len(request.GetRangeDeletes()) > 0 || request.GetPurge().GetName() != ""
+}
+
+// IsKeyPurge reports whether the write is a purge without range deletes, whose cutoff is just below its commit timestamp.
+func (request *WriteRequest) IsKeyPurge() bool {
+	return request.IsPurge() && len(request.RangeDeletes) == 0
+}
+
+// validatePurgeKeys checks the point deletes of a purge.
+func (request *WriteRequest) validatePurgeKeys() *Error {
+	if !request.IsPurge() {
+		return nil
+	}
+	keyBytes := 0
+	for _, mutation := range request.Mutations {
+		if mutation.Delete {
+			keyBytes += len(mutation.Key)
+		}
+	}
+	switch {
+	case keyBytes == 0 && request.IsKeyPurge():
+		return newInvalidError("purge.name is %q, but the write has no range_deletes and no point deletes", request.Purge.Name)
+	case keyBytes > MaxPurgeKeyBytes:
+		return newInvalidError("the point deletes of a purge have %d bytes of keys, above the limit of %d; divide them among several writes",
+			keyBytes, MaxPurgeKeyBytes)
+	}
+	return nil
 }
 
 // ListDeletedKeys returns the keys of the write's point deletes, in key order. They share memory with request.

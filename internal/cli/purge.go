@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,7 +29,7 @@ const (
 func init() { registerCommand(groupData, newPurgeCommand) }
 
 func newPurgeCommand(app *app) *cobra.Command {
-	command := &cobra.Command{Use: "purge", Short: "Show the receipts of range deletes, and follow their erasure"}
+	command := &cobra.Command{Use: "purge", Short: "Show the receipts of purges, and follow their erasure"}
 	command.AddCommand(newPurgeListCommand(app), newPurgeStatusCommand(app), newPurgeWaitCommand(app),
 		newPurgeSettingsCommand(app), newPurgeReleaseCommand(app))
 	return command
@@ -63,6 +64,12 @@ func (app *app) makeSpanRecord(span *pb.Span) (record spanRecord) {
 	return record
 }
 
+// receiptKeyRecord is the JSON form of a key of a receipt.
+type receiptKeyRecord struct {
+	Key    string `json:"key"`
+	KeyHex string `json:"key_hex,omitempty"`
+}
+
 type delayRecord struct {
 	Reason  string   `json:"reason"`
 	Message string   `json:"message"`
@@ -72,16 +79,17 @@ type delayRecord struct {
 
 // purgeRecord is the JSON form of a receipt.
 type purgeRecord struct {
-	PurgeID         string        `json:"purge_id"`
-	Name            string        `json:"name"`
-	Principal       string        `json:"principal"`
-	Spans           []spanRecord  `json:"spans"`
-	Cutoff          uint64        `json:"cutoff,string"`
-	CommitTimestamp uint64        `json:"commit_timestamp,string"`
-	State           string        `json:"state"`
-	ErasureDeadline uint64        `json:"erasure_deadline,string"`
-	ErasedTimestamp uint64        `json:"erased_timestamp,string,omitempty"`
-	Delays          []delayRecord `json:"delays"`
+	PurgeID         string             `json:"purge_id"`
+	Name            string             `json:"name"`
+	Principal       string             `json:"principal"`
+	Spans           []spanRecord       `json:"spans"`
+	Keys            []receiptKeyRecord `json:"keys,omitempty"`
+	Cutoff          uint64             `json:"cutoff,string"`
+	CommitTimestamp uint64             `json:"commit_timestamp,string"`
+	State           string             `json:"state"`
+	ErasureDeadline uint64             `json:"erasure_deadline,string"`
+	ErasedTimestamp uint64             `json:"erased_timestamp,string,omitempty"`
+	Delays          []delayRecord      `json:"delays"`
 	// HasNewerRows is unset in a list, and if the spans cannot be read.
 	HasNewerRows *bool `json:"has_newer_rows,omitempty"`
 }
@@ -90,10 +98,14 @@ func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
 	record := purgeRecord{
 		PurgeID: purge.Id, Name: purge.Name, Principal: purge.Principal, Cutoff: purge.Cutoff, CommitTimestamp: purge.CommitTimestamp,
 		State:           strings.ToLower(strings.TrimPrefix(purge.State.String(), "PURGE_STATE_")),
-		ErasureDeadline: purge.ErasureDeadline, ErasedTimestamp: purge.ErasedTimestamp, Delays: []delayRecord{},
+		ErasureDeadline: purge.ErasureDeadline, ErasedTimestamp: purge.ErasedTimestamp, Spans: []spanRecord{}, Delays: []delayRecord{},
 	}
 	for _, span := range purge.Spans {
 		record.Spans = append(record.Spans, app.makeSpanRecord(span))
+	}
+	for _, key := range purge.Keys {
+		text, hexText := app.encodeData(key)
+		record.Keys = append(record.Keys, receiptKeyRecord{Key: text, KeyHex: hexText})
 	}
 	for _, delay := range purge.Delays {
 		reason := strings.ToLower(strings.TrimPrefix(delay.Reason.String(), "ERASURE_DELAY_REASON_"))
@@ -196,14 +208,23 @@ func (app *app) printPurgeList(ctx context.Context, request *pb.ListPurgesReques
 			for _, delay := range record.Delays {
 				reasons = append(reasons, delay.Reason)
 			}
-			spans := app.formatSpan(listed[index].Spans[0].GetKeySpan())
-			if len(record.Spans) > 1 {
-				spans += fmt.Sprintf(" and %d more", len(record.Spans)-1)
-			}
 			printRow(writer, record.PurgeID, formatTime(record.CommitTimestamp), record.State, cmp.Or(strings.Join(reasons, ","), "-"),
-				formatLabel(record.Name), formatLabel(record.Principal), spans)
+				formatLabel(record.Name), formatLabel(record.Principal), app.summarizeDeletes(listed[index]))
 		}
 	})
+}
+
+// summarizeDeletes returns the first span or key of purge, and the number of the others.
+func (app *app) summarizeDeletes(purge *pb.Purge) (summary string) {
+	if len(purge.Spans) > 0 {
+		summary = app.formatSpan(purge.Spans[0].GetKeySpan())
+	} else if len(purge.Keys) > 0 {
+		summary = "key " + app.formatData(purge.Keys[0])
+	}
+	if otherCount := len(purge.Spans) + len(purge.Keys) - 1; otherCount > 0 {
+		summary += fmt.Sprintf(" and %d more", otherCount)
+	}
+	return summary
 }
 
 // makePurgeRequest takes reference as an ID if it has the form of one, and otherwise as a name.
@@ -233,7 +254,7 @@ func newPurgeStatusCommand(app *app) *cobra.Command {
 	}
 }
 
-// printPurge prints a receipt. If requiresEmpty is set, it then fails unless the spans hold no row.
+// printPurge prints a receipt. If requiresEmpty is set, it then fails unless its spans and keys hold no row.
 func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty bool) error {
 	record, newerRows := app.makePurgeRecord(purge), "none"
 	newer, readErr := app.findNewerRow(ctx, purge)
@@ -248,6 +269,9 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 		printRow(writer, "By:", formatLabel(record.Principal))
 		for _, span := range purge.Spans {
 			printRow(writer, "Span:", app.formatSpan(span.GetKeySpan()))
+		}
+		for _, key := range purge.Keys {
+			printRow(writer, "Key:", app.formatData(key))
 		}
 		printRow(writer, "Cutoff:", formatTimestamp(record.Cutoff))
 		printRow(writer, "Committed at:", formatTimestamp(record.CommitTimestamp))
@@ -278,7 +302,7 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 	return readErr
 }
 
-// findNewerRow returns a row of the purge's spans, or nil. By the rule, any such row is above the cutoff.
+// findNewerRow returns a row of the purge's spans or keys, or nil. By the rule, any such row is above the cutoff.
 func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row, error) {
 	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
 		return nil, errors.New("the spans may also hold older rows")
@@ -295,7 +319,31 @@ func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row,
 			return &row, nil
 		}
 	}
+	for keys := range slices.Chunk(purge.Keys, pb.MaxMultiGetKeyCount) {
+		row, err := findFirstRow(ctx, cluster, keys)
+		if row != nil || err != nil {
+			return row, err
+		}
+	}
 	return nil, nil
+}
+
+// findFirstRow returns the row of the first of keys that has one, or nil.
+func findFirstRow(ctx context.Context, cluster *client.Client, keys [][]byte) (*client.Row, error) {
+	results, err := cluster.MultiGet(ctx, keys, client.MultiGetOptions{})
+	if errors.Is(err, client.ErrInvalidArgument) && len(keys) > 1 { // The rows exceed the size limit of a multi-get.
+		row, err := findFirstRow(ctx, cluster, keys[:len(keys)/2])
+		if row != nil || err != nil {
+			return row, err
+		}
+		return findFirstRow(ctx, cluster, keys[len(keys)/2:])
+	}
+	for _, result := range results {
+		if result.Found {
+			return &result.Row, nil
+		}
+	}
+	return nil, err
 }
 
 func newPurgeWaitCommand(app *app) *cobra.Command {
@@ -320,7 +368,7 @@ func newPurgeWaitCommand(app *app) *cobra.Command {
 			return app.printPurge(command.Context(), purge, requiresEmpty)
 		},
 	}
-	command.Flags().BoolVar(&requiresEmpty, "require-empty", false, "after the erasure, fail if the spans hold newer rows or cannot be read")
+	command.Flags().BoolVar(&requiresEmpty, "require-empty", false, "after the erasure, fail if the spans or keys hold newer rows or cannot be read")
 	return command
 }
 

@@ -83,7 +83,7 @@ func (commit *commit) proposeOnShards(job *job, regions []keyspan.Span, buildCom
 			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 				coordinator.markUnavailable(key)
 			}
-			if response.Error == nil && len(commit.request.RangeDeletes) > 0 {
+			if response.Error == nil && commit.request.IsPurge() {
 				commit.recoveryIDs = pb.AddRecoveryID(commit.recoveryIDs, response.RecoveryId)
 			}
 			done(response)
@@ -228,7 +228,7 @@ func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.Sh
 			return
 		}
 		// A purge is answered only once its receipt, which Finish adds, depends on no other shard.
-		if unresolved == 0 || len(commit.rangeDeletes) == 0 {
+		if unresolved == 0 || !commit.request.IsPurge() {
 			commit.setResult(result)
 		}
 		if unresolved != 0 {

@@ -60,7 +60,7 @@ func (handler *shardHandler) checkReceipts(state *shard.State) *coordinatorpb.Sh
 	isCovered := func(commit uint64) bool { return commit != 0 && commit <= handler.request.CheckReceiptsThrough }
 	var purgeID string
 	for _, pending := range state.Pending {
-		if isCovered(pending.CommitTimestamp) && len(pending.Request.RangeDeletes) > 0 {
+		if isCovered(pending.CommitTimestamp) && pending.Request.IsPurge() {
 			purgeID = pending.GetWriteResponse().PurgeId
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -84,12 +83,11 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 				yield(nil, err)
 				return
 			}
-			if purgeID := getPurgeID(row.Key); purgeID != purge.Id {
-				purge = &pb.Purge{
-					Id: purgeID, Name: part.Name, Principal: part.Principal, Cutoff: part.Cutoff, CommitTimestamp: part.CommitTimestamp, RecoveryIds: part.RecoveryIds,
-				}
+			if getPurgeID(row.Key) != purge.Id {
+				purge = part.ToPurge()
+			} else {
+				purge.Spans, purge.Keys = append(part.Spans, purge.Spans...), append(part.Keys, purge.Keys...)
 			}
-			purge.Spans, purge.ErasureDeadline = append(part.Spans, purge.Spans...), part.ErasureDeadline
 			if bytes.HasSuffix(row.Key, []byte("/0000")) && !yield(purge, nil) {
 				return
 			}
@@ -155,7 +153,7 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(purge.Spans, func(deleted *pb.Span) bool { return deleted.GetKeySpan().Overlaps(span) }) {
+		if !purge.OverlapsSpan(span) {
 			continue
 		}
 		if len(response.Purges) == limit || pageBytes >= maxListBytes {

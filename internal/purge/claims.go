@@ -111,7 +111,7 @@ func (named *namedWrite) replaceClaim(claim *purgepb.Claim, done func()) {
 	})
 }
 
-// FindReceipt reads the receipt of a purge from the directory, with all of its spans. It is nil unless all parts are stored.
+// FindReceipt reads the receipt of a purge from the directory, with all of its spans and keys. It is nil unless all parts are stored.
 func (service *Service) FindReceipt(purgeID string, done func(*shardpb.Receipt, *pb.Error)) {
 	var receipt *shardpb.Receipt
 	var readPage func(*pb.Span)
@@ -124,7 +124,7 @@ func (service *Service) FindReceipt(purgeID string, done func(*shardpb.Receipt, 
 					receipt = new(shardpb.Receipt)
 				}
 				if receipt != nil && err == nil {
-					err = receipt.UnmarshalVT(row.Value) // This appends the part's spans.
+					err = receipt.UnmarshalVT(row.Value) // This appends the part's spans or keys.
 				}
 			}
 			switch {

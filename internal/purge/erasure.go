@@ -83,7 +83,7 @@ func convertLimit(message *directorypb.Watermarks) watermark.Map {
 func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	return commit <= marks.Base && (len(marks.Lagging) == 0 ||
-		!slices.ContainsFunc(purge.Spans, func(span *pb.Span) bool { return marks.GetLowestIn(span.GetKeySpan()) < commit }))
+		!slices.ContainsFunc(purge.ListCoveredSpans(), func(span *pb.Span) bool { return marks.GetLowestIn(span.GetKeySpan()) < commit }))
 }
 
 // DescribeErasure sets the state, deadline and delays of purge.
@@ -148,8 +148,7 @@ func (progress *Progress) listReadDelays(purge *pb.Purge) (delays []*pb.ErasureD
 		})
 	}
 	for _, hold := range progress.holds {
-		overlapsHold := func(span *pb.Span) bool { return span.GetKeySpan().Overlaps(hold.Span.GetKeySpan()) }
-		if hold.Timestamp >= purge.CommitTimestamp || !slices.ContainsFunc(purge.Spans, overlapsHold) {
+		if hold.Timestamp >= purge.CommitTimestamp || !purge.OverlapsSpan(hold.Span.GetKeySpan()) {
 			continue
 		}
 		message := fmt.Sprintf("the hold %q keeps the rows readable until it is released", hold.Name)

@@ -41,11 +41,11 @@ func (named *namedWrite) checkReceipt(done func()) {
 		done()
 		return
 	}
-	named.service.options.Coordinator.RefreshRoutes(receipt.Spans, func(failure *pb.Error) {
+	purge := receipt.ToPurge()
+	named.service.options.Coordinator.RefreshRoutes(purge.ListCoveredSpans(), func(failure *pb.Error) {
 		if named.respondIfUnconfirmed(failure) {
 			return
 		}
-		purge := &pb.Purge{Id: receipt.GetPurgeID(), Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp, RecoveryIds: receipt.RecoveryIds}
 		named.isGivenUp = named.service.listRecoveredShards().findGivingUp(purge) != nil
 		if named.isGivenUp && named.claim == nil {
 			named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
@@ -66,7 +66,8 @@ func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, re
 	coordinator, id := named.service.options.Coordinator, named.claim.Id
 	purgeID := shardpb.MakePurgeID(shardpb.ConvertRequestID(id), hlc.Timestamp(result.CommitTimestamp))
 	purge := &pb.Purge{Id: purgeID, Spans: mergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
-	coordinator.RefreshRoutes(purge.Spans, func(failure *pb.Error) {
+	purge.Keys = named.write.ListDeletedKeys()
+	coordinator.RefreshRoutes(purge.ListCoveredSpans(), func(failure *pb.Error) {
 		switch {
 		case named.respondIfUnconfirmed(failure):
 		case named.service.listRecoveredShards().findGivingUp(purge) == nil:

@@ -21,7 +21,7 @@ func computeNameSequence(name string) uint64 {
 // checkLostRun continues the read of a name that has no receipt. It sets isGivenUp if a run has committed nevertheless, and calls done.
 func (named *namedWrite) checkLostRun(done func()) {
 	coordinator := named.service.options.Coordinator
-	if !coordinator.IsDirectoryRecovered() {
+	if !coordinator.IsDirectoryRecovered() || named.write.IsKeyPurge() {
 		done()
 		return
 	}

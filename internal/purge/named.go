@@ -47,7 +47,7 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 	}
 	named.proposed.Id = named.deriveID(write.Id)
 	named.proposed.ClientId = cmp.Or(write.Purge.RunId, write.Id.GetClientId(), named.proposed.Id.ClientId)
-	if write.Cutoff == 0 {
+	if write.Cutoff == 0 && !write.IsKeyPurge() {
 		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
 			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
 	}
@@ -62,7 +62,7 @@ func (named *namedWrite) deriveID(id *pb.RequestId) *pb.RequestId {
 
 func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
 	named := service.newNamedWrite(write, respond)
-	if write.Cutoff != 0 || write.Purge.RequiresClaim {
+	if write.Cutoff != 0 || write.Purge.RequiresClaim || write.IsKeyPurge() {
 		named.runAttempt()
 		return
 	}

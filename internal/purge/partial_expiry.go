@@ -93,7 +93,7 @@ func (pass *expiryPass) expirePage(span *pb.Span) {
 				continue // The receipt is incomplete.
 			}
 			if failure == nil {
-				failure = convertDecodeError(pass.receipt.UnmarshalVT(row.Value)) // This appends the part's spans.
+				failure = convertDecodeError(pass.receipt.UnmarshalVT(row.Value)) // This appends the part's spans or keys.
 			}
 		}
 		switch {
@@ -112,7 +112,7 @@ func (pass *expiryPass) expirePage(span *pb.Span) {
 // makeDeletions returns the deletions of all rows of pass.receipt if the mark covers it.
 func (pass *expiryPass) makeDeletions() (deletions []*pb.Mutation) {
 	receipt := pass.receipt
-	if receipt == nil || !coversPurge(pass.marks, &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp}) {
+	if receipt == nil || !coversPurge(pass.marks, receipt.ToPurge()) {
 		return nil
 	}
 	for _, row := range makeReceiptRows(receipt) {

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,8 +16,8 @@ import (
 // over rowPrefix expires them all by age.
 const (
 	rowPrefix         = "purge/"
-	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans
-	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
+	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans or keys
+	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans or keys
 	earlyPrefix       = rowPrefix + "early/"         // PURGE_ID/PART: a copy of a span row that has a low timestamp
 	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
 	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
@@ -30,6 +31,8 @@ const (
 
 	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
 	maxPartBytes = 256 << 10
+	// keyOverheadBytes is the most that the encoding of a receipt adds to a key.
+	keyOverheadBytes = 4
 	// maxIndexedPrefixBytes bounds the number of scans in a search by span.
 	maxIndexedPrefixBytes = 32
 )
@@ -71,23 +74,48 @@ func getCommitTimestamp(purgeID string) hlc.Timestamp {
 	return commit
 }
 
+// splitBySize divides items into groups of about maxPartBytes, in order.
+func splitBySize[Item any](items []Item, getSize func(Item) int) (groups [][]Item) {
+	start, groupBytes := 0, 0
+	for index, item := range items {
+		groupBytes += getSize(item)
+		if groupBytes >= maxPartBytes || index == len(items)-1 {
+			groups, start, groupBytes = append(groups, items[start:index+1]), index+1, 0
+		}
+	}
+	return groups
+}
+
+// splitReceipt returns the parts in which the directory stores receipt: those with its spans, and then those with its keys.
+func splitReceipt(receipt *shardpb.Receipt) (parts []*shardpb.Receipt) {
+	addPart := func(spans []*pb.Span, keys [][]byte) {
+		parts = append(parts, &shardpb.Receipt{
+			Id: receipt.Id, Spans: spans, Keys: keys, Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name,
+			Principal: receipt.Principal, ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
+		})
+	}
+	for _, spans := range splitBySize(mergeSpans(receipt.Spans), (*pb.Span).SizeVT) {
+		addPart(spans, nil)
+	}
+	for _, keys := range splitBySize(receipt.Keys, func(key []byte) int { return len(key) + keyOverheadBytes }) {
+		addPart(nil, keys)
+	}
+	return parts
+}
+
+// getPartHull returns the smallest span that contains the spans or keys of a part of splitReceipt.
+func getPartHull(part *shardpb.Receipt) keyspan.Span {
+	if len(part.Spans) > 0 {
+		return getHull(part.Spans)
+	}
+	return keyspan.Span{Start: part.Keys[0], End: keyspan.GetSuccessor(part.Keys[len(part.Keys)-1])}
+}
+
 // makeReceiptRows returns the rows of receipt. Part 0 comes last, so a receipt that has it is complete.
 func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
 	purgeID := receipt.GetPurgeID()
-	var parts [][]*pb.Span
-	partBytes := maxPartBytes
-	for _, span := range mergeSpans(receipt.Spans) {
-		if partBytes >= maxPartBytes {
-			parts, partBytes = append(parts, nil), 0
-		}
-		parts[len(parts)-1], partBytes = append(parts[len(parts)-1], span), partBytes+span.SizeVT()
-	}
-	for number := len(parts) - 1; number >= 0; number-- {
-		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getHull(parts[number])
-		part := &shardpb.Receipt{
-			Id: receipt.Id, Spans: parts[number], Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name, Principal: receipt.Principal,
-			ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
-		}
+	for number, part := range slices.Backward(splitReceipt(receipt)) {
+		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getPartHull(part)
 		rows = append(rows,
 			&pb.Mutation{Key: fmt.Appendf(nil, "%s%x/%s", spanPrefix, getCoveringPrefix(hull), suffix), Value: mustMarshal(pb.NewSpan(hull))},
 			&pb.Mutation{Key: []byte(receiptPrefix + suffix), Value: mustMarshal(part)})

@@ -2,16 +2,21 @@ package purge
 
 import (
 	"cmp"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
-// ServePurge answers a validated write that has range deletes. Unless it has a name or exceeds the limits,
+// ServePurge answers a validated purge. Unless it has a name or exceeds the limits,
 // it goes to serve. That needs only cached settings and routes, so it works while the directory is down.
 func (service *Service) ServePurge(request *pb.Request, respond store.Responder, serve func(*pb.Request, store.Responder)) {
 	write := request.Write
+	if slices.ContainsFunc(write.Mutations, (*pb.Mutation).GetDelete) {
+		write.Purge = cmp.Or(write.Purge, &pb.PurgeOptions{})
+		write.Purge.ListsKeys = true
+	}
 	switch {
 	case write.Purge.GetSeal():
 		service.sealAndPurge(write, respond)
@@ -74,7 +79,7 @@ func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutof
 }
 
 // CheckPurge reports what ServePurge would do with write, and changes nothing.
-// The write has a cutoff, requires a claim or seals.
+// The write has a cutoff, requires a claim, seals, or has no range deletes.
 func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPurgeResponse, *pb.Error)) {
 	if write.Purge.GetSeal() && write.Cutoff == 0 {
 		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {

@@ -17,7 +17,7 @@ func (service *Service) validatePurge(write *pb.WriteRequest, cutoff uint64, don
 			return
 		}
 		service.validateCutoff(write.GetHomeKey(), cutoff, func(failure *pb.Error) {
-			if failure != nil || write.Purge.GetAllowLarge() {
+			if failure != nil || write.Purge.GetAllowLarge() || write.IsKeyPurge() {
 				done(failure)
 			} else {
 				service.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)

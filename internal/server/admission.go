@@ -102,7 +102,7 @@ func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedB
 	request.Principal = caller.Name
 	write := request.Write
 	bindRequestID(write.GetId(), caller.Name)
-	if len(write.GetRangeDeletes()) > 0 {
+	if write.IsPurge() {
 		if write.Purge == nil {
 			write.Purge = &pb.PurgeOptions{}
 		}

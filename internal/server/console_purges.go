@@ -158,6 +158,9 @@ func describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
 		if len(purge.Spans) > maxSpanCount {
 			spans = append(spans, fmt.Sprintf("and %d more", len(purge.Spans)-maxSpanCount))
 		}
+		if len(purge.Keys) > 0 {
+			spans = append(spans, fmt.Sprintf("keys: %d", len(purge.Keys)))
+		}
 		for _, delay := range purge.Delays {
 			delays, details = append(delays, summarizeDelay(delay)), append(details, escapeLabel(delay.Message))
 		}

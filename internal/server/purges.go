@@ -3,11 +3,13 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -43,6 +45,29 @@ func (service *purgeService) authorizeSpans(ctx context.Context, spans ...*pb.Sp
 	return service.server.authorizer.AuthorizeRequest(getCaller(ctx), &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}})
 }
 
+// listVisibleKeys returns those of keys that the caller may read, write or range-delete.
+func (service *purgeService) listVisibleKeys(ctx context.Context, keys [][]byte) [][]byte {
+	if service.isMonitor(ctx) {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+		deletion := &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Delete: true}}}}
+		return service.server.authorizer.AuthorizeRequest(getCaller(ctx), deletion) != nil &&
+			service.authorizeSpans(ctx, pb.NewSpan(keyspan.FromKey(key))) != nil
+	})
+}
+
+// hideKeys removes the keys that the caller may not see from receipt. It reports whether the caller may see the rest, which
+// needs all of the spans or, in a receipt without spans, all of the keys.
+func (service *purgeService) hideKeys(ctx context.Context, receipt *pb.Purge) (isVisible bool) {
+	keyCount := len(receipt.Keys)
+	receipt.Keys = service.listVisibleKeys(ctx, receipt.Keys)
+	if len(receipt.Spans) == 0 {
+		return len(receipt.Keys) == keyCount
+	}
+	return service.authorizeSpans(ctx, receipt.Spans...) == nil
+}
+
 func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
 	if _, isWellFormed := shardpb.ParsePurgeID(request.Id); request.Id != "" && !isWellFormed {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id is %.64q, expected a purge ID such as 18f3a9c2d4e5b607-1a2b3c4d", request.Id)
@@ -59,8 +84,9 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if found == nil {
 		return nil, errNotFound
 	}
-	if service.authorizeSpans(ctx, found.Spans...) != nil { // The authorizer's message would reveal the spans.
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q may not read or range-delete all spans of the purge", getCaller(ctx).Name)
+	if !service.hideKeys(ctx, found) { // The authorizer's message would reveal the spans.
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"user %q may not read or range-delete all spans of the purge, or has no access to one of its keys", getCaller(ctx).Name)
 	}
 	progress, err := callDirectory(ctx, service.server, service.server.node.Purges.GetProgress)
 	if err != nil {
@@ -128,7 +154,8 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 	}
 	if !service.isMonitor(ctx) {
 		for _, listed := range response.Purges {
-			if service.authorizeSpans(ctx, listed.Spans...) != nil {
+			if !service.hideKeys(ctx, listed) {
+				listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
 				listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).RangeDeletes
 			}
 		}
@@ -152,7 +179,7 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 	if failure := write.Validate(); failure != nil {
 		return nil, failure
 	}
-	if request.Cutoff == 0 && !request.Purge.GetSeal() && (request.Purge.GetName() == "" || !request.Purge.RequiresClaim) {
+	if !write.IsPurge() || write.RequireCutoff() != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0, expected the result of GetTimestamp or an earlier timestamp")
 	}
 	if failure := service.authorizeSpans(ctx, request.Spans...); failure != nil {

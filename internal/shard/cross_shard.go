@@ -103,7 +103,7 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 		}
 		if pending.Error == nil {
 			pending.CommitTimestamp = uint64(timestamp)
-			if len(pending.Request.RangeDeletes) > 0 {
+			if pending.Request.IsPurge() {
 				pending.RecoveryIds = pb.AddRecoveryID(decide.RecoveryIds, machine.state.Descriptor.GetLastRecoveryID())
 			}
 			if !pending.DefersResolution {

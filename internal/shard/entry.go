@@ -60,7 +60,7 @@ type EntryBuilder struct {
 
 // AddWrite appends a validated write that has its ID and, if it has range deletes, its cutoff.
 func (builder *EntryBuilder) AddWrite(request *pb.WriteRequest) {
-	if len(request.RangeDeletes) > 0 || request.Precondition != nil || request.SealChange != nil {
+	if request.IsPurge() || request.Precondition != nil || request.SealChange != nil {
 		builder.AddCommand(&shardpb.Command{Kind: &shardpb.Command_Write{Write: request}})
 		return
 	}

@@ -128,7 +128,7 @@ func ContainsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
 // evaluateWrite returns the result that request has if it commits at timestamp: success,
 // the precondition's failure, or CONFLICT if another write may still change the precondition's key.
 func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) (storedResult, error) {
-	success, precondition := storedResult{timestamp: timestamp, cutoff: shardpb.GetPurgeCutoff(request)}, request.Precondition
+	success, precondition := storedResult{timestamp: timestamp, cutoff: shardpb.GetCommittedCutoff(request, timestamp)}, request.Precondition
 	if precondition == nil {
 		return success, nil
 	}
@@ -184,11 +184,16 @@ func (machine *Machine) insertTombstones() {
 // addReceipt records a committed write if it is a purge of user data. It appends past the length of
 // every published State, so those do not change.
 func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.Timestamp, recoveryIDs []uint64) {
-	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
-		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
-			Id: request.Id, Spans: request.RangeDeletes, Cutoff: uint64(shardpb.GetCommittedCutoff(request, commit)), CommitTimestamp: uint64(commit),
-			Seal: request.Purge.GetSeal(), RecoveryIds: recoveryIDs,
-			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
-		})
+	if !request.IsPurge() || machine.state.Descriptor.GetShardID() == identity.DirectoryShardID {
+		return
 	}
+	receipt := &shardpb.Receipt{
+		Id: request.Id, Spans: request.RangeDeletes, Cutoff: uint64(shardpb.GetCommittedCutoff(request, commit)), CommitTimestamp: uint64(commit),
+		Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), Seal: request.Purge.GetSeal(), RecoveryIds: recoveryIDs,
+		ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
+	}
+	if request.Purge.GetListsKeys() {
+		receipt.Keys = request.ListDeletedKeys()
+	}
+	machine.state.Receipts = append(machine.state.Receipts, receipt)
 }

@@ -55,9 +55,10 @@ func NewEmptyPart(request *pb.WriteRequest) *pb.WriteRequest {
 	return part
 }
 
-// GetCommittedCutoff is GetPurgeCutoff for a write that has committed at commit.
+// GetCommittedCutoff is GetPurgeCutoff for a write that has committed at commit. A purge with a seal, or
+// without range deletes, has its cutoff just below commit.
 func GetCommittedCutoff(request *pb.WriteRequest, commit hlc.Timestamp) hlc.Timestamp {
-	if IsSealing(request) && commit != 0 {
+	if (IsSealing(request) || request.IsKeyPurge()) && commit != 0 {
 		return commit - 1
 	}
 	return GetPurgeCutoff(request)
@@ -155,7 +156,7 @@ func GetPurgeCutoff(request *pb.WriteRequest) hlc.Timestamp {
 	return hlc.Timestamp(request.Cutoff)
 }
 
-// NewWriteResponse returns the response of a committed write. cutoff is zero unless it has range deletes.
+// NewWriteResponse returns the response of a committed write. cutoff is zero unless it is a purge.
 func NewWriteResponse(id tombstone.RequestID, commit, cutoff hlc.Timestamp) *pb.WriteResponse {
 	response := &pb.WriteResponse{CommitTimestamp: uint64(commit), Cutoff: uint64(cutoff)}
 	if cutoff != 0 {
@@ -172,6 +173,15 @@ func (receipt *Receipt) GetLogTimestamp() uint64 {
 // GetPurgeID returns the ID under which the receipt is published.
 func (receipt *Receipt) GetPurgeID() string {
 	return MakePurgeID(ConvertRequestID(receipt.GetId()), hlc.Timestamp(receipt.GetCommitTimestamp()))
+}
+
+// ToPurge returns the receipt as the API reports it, without its state of erasure. The result shares memory with receipt.
+func (receipt *Receipt) ToPurge() *pb.Purge {
+	return &pb.Purge{
+		Id: receipt.GetPurgeID(), Name: receipt.Name, Principal: receipt.Principal, Spans: receipt.Spans, Keys: receipt.Keys,
+		Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, ErasureDeadline: receipt.ErasureDeadline,
+		RecoveryIds: receipt.RecoveryIds,
+	}
 }
 
 // MakePurgeID returns the commit timestamp and a hash of id in hexadecimal, as in
