@@ -31,6 +31,8 @@ const (
 	PurgeState_PURGE_STATE_ERASED PurgeState = 2
 	// An operator's recovery of a shard may have given the purge up, so its rows may be readable. This state is final.
 	PurgeState_PURGE_STATE_GIVEN_UP PurgeState = 3
+	// Loads may restore the covered versions. This state is final.
+	PurgeState_PURGE_STATE_UNDONE PurgeState = 4
 )
 
 // Enum value maps for PurgeState.
@@ -40,12 +42,14 @@ var (
 		1: "PURGE_STATE_COMMITTED",
 		2: "PURGE_STATE_ERASED",
 		3: "PURGE_STATE_GIVEN_UP",
+		4: "PURGE_STATE_UNDONE",
 	}
 	PurgeState_value = map[string]int32{
 		"PURGE_STATE_UNSPECIFIED": 0,
 		"PURGE_STATE_COMMITTED":   1,
 		"PURGE_STATE_ERASED":      2,
 		"PURGE_STATE_GIVEN_UP":    3,
+		"PURGE_STATE_UNDONE":      4,
 	}
 )
 
@@ -1077,7 +1081,7 @@ func (x *ScanVersionsRequest) GetOlderThan() uint64 {
 	return 0
 }
 
-// Version is one put. Unless it is visible at read_timestamp, one of the last two fields says since when it is not.
+// Version is one put. Unless it is visible at read_timestamp, deleted_timestamp or overwritten_timestamp says since when.
 type Version struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1087,8 +1091,10 @@ type Version struct {
 	DeletedTimestamp uint64 `protobuf:"fixed64,4,opt,name=deleted_timestamp,json=deletedTimestamp,proto3" json:"deleted_timestamp,omitempty"`
 	// That of the key's next put.
 	OverwrittenTimestamp uint64 `protobuf:"fixed64,5,opt,name=overwritten_timestamp,json=overwrittenTimestamp,proto3" json:"overwritten_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If a load stored the version after start_timestamp: its commit timestamp. The field timestamp is then its origin.
+	LoadedTimestamp uint64 `protobuf:"fixed64,6,opt,name=loaded_timestamp,json=loadedTimestamp,proto3" json:"loaded_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1152,6 +1158,13 @@ func (x *Version) GetDeletedTimestamp() uint64 {
 func (x *Version) GetOverwrittenTimestamp() uint64 {
 	if x != nil {
 		return x.OverwrittenTimestamp
+	}
+	return 0
+}
+
+func (x *Version) GetLoadedTimestamp() uint64 {
+	if x != nil {
+		return x.LoadedTimestamp
 	}
 	return 0
 }
@@ -1823,13 +1836,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
-	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xb1\x01\n" +
+	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xdc\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11deleted_timestamp\x18\x04 \x01(\x06R\x10deletedTimestamp\x123\n" +
-	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\"\x8d\x01\n" +
+	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\x12)\n" +
+	"\x10loaded_timestamp\x18\x06 \x01(\x06R\x0floadedTimestamp\"\x8d\x01\n" +
 	"\x14ScanVersionsResponse\x120\n" +
 	"\bversions\x18\x01 \x03(\v2\x14.tidemark.v1.VersionR\bversions\x12C\n" +
 	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +
@@ -1867,13 +1881,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\ahold_id\x18\x04 \x01(\tR\x06holdId\x12%\n" +
 	"\x0ehold_timestamp\x18\x05 \x01(\x06R\rholdTimestamp\x12!\n" +
 	"\fhold_seconds\x18\x06 \x01(\rR\vholdSeconds\x12(\n" +
-	"\x05fence\x18\a \x01(\v2\x12.tidemark.v1.FenceR\x05fence*v\n" +
+	"\x05fence\x18\a \x01(\v2\x12.tidemark.v1.FenceR\x05fence*\x8e\x01\n" +
 	"\n" +
 	"PurgeState\x12\x1b\n" +
 	"\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n" +
 	"\x12PURGE_STATE_ERASED\x10\x02\x12\x18\n" +
-	"\x14PURGE_STATE_GIVEN_UP\x10\x03*\xc0\x02\n" +
+	"\x14PURGE_STATE_GIVEN_UP\x10\x03\x12\x16\n" +
+	"\x12PURGE_STATE_UNDONE\x10\x04*\xc0\x02\n" +
 	"\x12ErasureDelayReason\x12$\n" +
 	" ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n" +

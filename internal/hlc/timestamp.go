@@ -12,6 +12,9 @@ type Timestamp uint64
 const (
 	// MinValidTimestamp is 2020-01-01T00:00:00Z. A lower value from a caller has the wrong unit.
 	MinValidTimestamp Timestamp = 1_577_836_800_000_000_000
+	// MinOrigin is 1971-01-01T00:00:00Z. It replaces MinValidTimestamp for the origins of loaded rows and for what is
+	// compared with them. Today's time in seconds, milliseconds or microseconds is still below it.
+	MinOrigin Timestamp = 31_536_000_000_000_000
 	// MaxTimestamp is above every timestamp that a clock returns.
 	MaxTimestamp Timestamp = math.MaxUint64
 )

@@ -75,6 +75,8 @@ type ShardRequest struct {
 	FindTombstoneSequence uint64 `protobuf:"fixed64,46,opt,name=find_tombstone_sequence,json=findTombstoneSequence,proto3" json:"find_tombstone_sequence,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
+	// Filter and log rows that all lie in the shard. The first has key.
+	Load *tidemarkpb.LoadRequest `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	// Log this policy unless the shard has it. Fail while a cross-shard write that older roles authorized is undecided.
 	LogRequestPolicy *shardpb.RequestPolicy `protobuf:"bytes,80,opt,name=log_request_policy,json=logRequestPolicy,proto3" json:"log_request_policy,omitempty"`
 	// Return the shard's request policy, with its requested GC threshold as the timestamp.
@@ -295,6 +297,13 @@ func (x *ShardRequest) GetFindTombstoneSequence() uint64 {
 func (x *ShardRequest) GetHasVersionOf() *CommittedWrite {
 	if x != nil {
 		return x.HasVersionOf
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetLoad() *tidemarkpb.LoadRequest {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -596,6 +605,7 @@ type ShardResponse struct {
 	// For find_tombstone_sequence: the ID, the cutoff and one span.
 	Tombstone     *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
 	// For a command: the ID of the shard's last recovery, or zero.
 	RecoveryId    uint64 `protobuf:"fixed64,70,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
@@ -715,6 +725,13 @@ func (x *ShardResponse) GetHasVersion() bool {
 		return x.HasVersion
 	}
 	return false
+}
+
+func (x *ShardResponse) GetLoad() *tidemarkpb.LoadResponse {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 func (x *ShardResponse) GetRequestPolicy() *shardpb.RequestPolicy {
@@ -947,7 +964,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x81\f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xaf\f\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -979,7 +996,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x14check_purge_priority\x18, \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x12checkPurgePriority\x12O\n" +
 	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x126\n" +
 	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x12M\n" +
-	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12N\n" +
+	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12,\n" +
+	"\x04load\x18Z \x01(\v2\x18.tidemark.v1.LoadRequestR\x04load\x12N\n" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
 	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
@@ -1002,7 +1020,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x96\x05\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc5\x05\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1017,7 +1035,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x127\n" +
 	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
-	"hasVersion\x12G\n" +
+	"hasVersion\x12-\n" +
+	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
 	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12\x1f\n" +
 	"\vrecovery_id\x18F \x01(\x06R\n" +
 	"recoveryId\"c\n" +
@@ -1064,13 +1083,15 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*tidemarkpb.Span)(nil),                 // 13: tidemark.v1.Span
 	(*tidemarkpb.ScanVersionsRequest)(nil),  // 14: tidemark.v1.ScanVersionsRequest
 	(*tidemarkpb.WriteRequest)(nil),         // 15: tidemark.v1.WriteRequest
-	(*shardpb.RequestPolicy)(nil),           // 16: tidemark.shard.v1.RequestPolicy
-	(*tidemarkpb.SealChange)(nil),           // 17: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 18: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 19: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 20: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 21: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 22: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadRequest)(nil),          // 16: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 17: tidemark.shard.v1.RequestPolicy
+	(*tidemarkpb.SealChange)(nil),           // 18: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 19: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 20: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 21: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 22: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 23: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 24: tidemark.v1.LoadResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	10, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -1084,29 +1105,31 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	3,  // 8: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
 	15, // 9: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
 	6,  // 10: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	16, // 11: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	4,  // 12: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	13, // 13: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	12, // 14: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	17, // 15: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	13, // 16: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	18, // 17: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	19, // 18: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	20, // 19: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	21, // 20: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	13, // 21: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	22, // 22: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	15, // 23: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	16, // 24: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	12, // 25: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 26: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	5,  // 27: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	19, // 28: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 11: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	17, // 12: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	4,  // 13: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	13, // 14: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	12, // 15: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	18, // 16: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	13, // 17: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	19, // 18: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	20, // 19: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	21, // 20: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	22, // 21: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	13, // 22: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	23, // 23: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	15, // 24: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	24, // 25: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	17, // 26: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	12, // 27: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 28: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	5,  // 29: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	20, // 30: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }

@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_FinishSplit
 	//	*Command_ChangeSeals
+	//	*Command_Load
 	//	*Command_SetRequestPolicy
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -230,6 +231,15 @@ func (x *Command) GetChangeSeals() *ChangeSeals {
 	return nil
 }
 
+func (x *Command) GetLoad() *Load {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetRequestPolicy() *RequestPolicy {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetRequestPolicy); ok {
@@ -309,6 +319,10 @@ type Command_ChangeSeals struct {
 	ChangeSeals *ChangeSeals `protobuf:"bytes,24,opt,name=change_seals,json=changeSeals,proto3,oneof"`
 }
 
+type Command_Load struct {
+	Load *Load `protobuf:"bytes,30,opt,name=load,proto3,oneof"`
+}
+
 type Command_SetRequestPolicy struct {
 	// Replaces each part that has a lower version.
 	SetRequestPolicy *RequestPolicy `protobuf:"bytes,50,opt,name=set_request_policy,json=setRequestPolicy,proto3,oneof"`
@@ -345,6 +359,8 @@ func (*Command_Cancel) isCommand_Kind() {}
 func (*Command_FinishSplit) isCommand_Kind() {}
 
 func (*Command_ChangeSeals) isCommand_Kind() {}
+
+func (*Command_Load) isCommand_Kind() {}
 
 func (*Command_SetRequestPolicy) isCommand_Kind() {}
 
@@ -795,6 +811,61 @@ func (x *Cancel) GetGeneration() uint64 {
 	return 0
 }
 
+// Load stores rows at the command's timestamp, with their origins. It omits each row whose key may have changed since the filter.
+type Load struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader has read the keys at this timestamp, and found no deletion, seal or row that excludes one of the rows.
+	FilterTimestamp uint64 `protobuf:"fixed64,1,opt,name=filter_timestamp,json=filterTimestamp,proto3" json:"filter_timestamp,omitempty"`
+	// With strictly ascending keys. Each timestamp is an origin, at most filter_timestamp.
+	Rows          []*tidemarkpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Load) GetFilterTimestamp() uint64 {
+	if x != nil {
+		return x.FilterTimestamp
+	}
+	return 0
+}
+
+func (x *Load) GetRows() []*tidemarkpb.Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 // ChangeSeals seals or unseals the keys of spans that lie in the shard. Only older releases log it.
 type ChangeSeals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +881,7 @@ type ChangeSeals struct {
 
 func (x *ChangeSeals) Reset() {
 	*x = ChangeSeals{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +893,7 @@ func (x *ChangeSeals) String() string {
 func (*ChangeSeals) ProtoMessage() {}
 
 func (x *ChangeSeals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +906,7 @@ func (x *ChangeSeals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSeals.ProtoReflect.Descriptor instead.
 func (*ChangeSeals) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeSeals) GetSpans() []*tidemarkpb.Span {
@@ -882,7 +953,7 @@ type AdvanceGC struct {
 
 func (x *AdvanceGC) Reset() {
 	*x = AdvanceGC{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +965,7 @@ func (x *AdvanceGC) String() string {
 func (*AdvanceGC) ProtoMessage() {}
 
 func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +978,7 @@ func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceGC.ProtoReflect.Descriptor instead.
 func (*AdvanceGC) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdvanceGC) GetThreshold() uint64 {
@@ -943,13 +1014,15 @@ type GCPolicy struct {
 	Holds []*HoldRecord `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
 	// That of the cluster's first policy. It applies to the receipts that store no deadline.
 	FirstErasureDeadlineNanoseconds int64 `protobuf:"varint,5,opt,name=first_erasure_deadline_nanoseconds,json=firstErasureDeadlineNanoseconds,proto3" json:"first_erasure_deadline_nanoseconds,omitempty"`
-	unknownFields                   protoimpl.UnknownFields
-	sizeCache                       protoimpl.SizeCache
+	// Sorted by name. They limit the delete threshold.
+	LoadJobs      []*tidemarkpb.LoadJob `protobuf:"bytes,10,rep,name=load_jobs,json=loadJobs,proto3" json:"load_jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCPolicy) Reset() {
 	*x = GCPolicy{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1034,7 @@ func (x *GCPolicy) String() string {
 func (*GCPolicy) ProtoMessage() {}
 
 func (x *GCPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1047,7 @@ func (x *GCPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCPolicy.ProtoReflect.Descriptor instead.
 func (*GCPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GCPolicy) GetVersion() uint64 {
@@ -1012,6 +1085,13 @@ func (x *GCPolicy) GetFirstErasureDeadlineNanoseconds() int64 {
 	return 0
 }
 
+func (x *GCPolicy) GetLoadJobs() []*tidemarkpb.LoadJob {
+	if x != nil {
+		return x.LoadJobs
+	}
+	return nil
+}
+
 type HoldRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hold  *tidemarkpb.Hold       `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -1028,7 +1108,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1120,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1133,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldRecord) GetHold() *tidemarkpb.Hold {
@@ -1098,7 +1178,7 @@ type RequestPolicy struct {
 
 func (x *RequestPolicy) Reset() {
 	*x = RequestPolicy{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1190,7 @@ func (x *RequestPolicy) String() string {
 func (*RequestPolicy) ProtoMessage() {}
 
 func (x *RequestPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1203,7 @@ func (x *RequestPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestPolicy.ProtoReflect.Descriptor instead.
 func (*RequestPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestPolicy) GetRolesVersion() *SettingVersion {
@@ -1159,7 +1239,7 @@ type SettingVersion struct {
 
 func (x *SettingVersion) Reset() {
 	*x = SettingVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1251,7 @@ func (x *SettingVersion) String() string {
 func (*SettingVersion) ProtoMessage() {}
 
 func (x *SettingVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1264,7 @@ func (x *SettingVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingVersion.ProtoReflect.Descriptor instead.
 func (*SettingVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettingVersion) GetGeneration() uint64 {
@@ -1212,7 +1292,7 @@ type PurgeLimits struct {
 
 func (x *PurgeLimits) Reset() {
 	*x = PurgeLimits{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1304,7 @@ func (x *PurgeLimits) String() string {
 func (*PurgeLimits) ProtoMessage() {}
 
 func (x *PurgeLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1317,7 @@ func (x *PurgeLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeLimits.ProtoReflect.Descriptor instead.
 func (*PurgeLimits) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PurgeLimits) GetVersion() *SettingVersion {
@@ -1276,7 +1356,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1368,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1381,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -1343,7 +1423,7 @@ type FinishSplit struct {
 
 func (x *FinishSplit) Reset() {
 	*x = FinishSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1435,7 @@ func (x *FinishSplit) String() string {
 func (*FinishSplit) ProtoMessage() {}
 
 func (x *FinishSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1448,7 @@ func (x *FinishSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSplit.ProtoReflect.Descriptor instead.
 func (*FinishSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishSplit) GetIndex() uint64 {
@@ -1391,7 +1471,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1483,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1496,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -1451,7 +1531,7 @@ type ReleaseReceipts struct {
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1543,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1556,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -1496,7 +1576,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1588,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1601,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -1555,7 +1635,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1647,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1660,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -1646,7 +1726,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1738,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1751,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -1710,7 +1790,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1802,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1815,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1778,7 +1858,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1870,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1883,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1840,7 +1920,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1929,7 +2009,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2021,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2034,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -2025,7 +2105,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2117,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2130,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -2161,8 +2241,13 @@ type Metadata struct {
 	// The threshold of the last AdvanceGC, before holds and unresolved writes limited it.
 	RequestedGcThreshold uint64 `protobuf:"fixed64,35,opt,name=requested_gc_threshold,json=requestedGcThreshold,proto3" json:"requested_gc_threshold,omitempty"`
 	// The lowest readable timestamp, if it is above gc_threshold.
-	ReadThreshold uint64         `protobuf:"fixed64,37,opt,name=read_threshold,json=readThreshold,proto3" json:"read_threshold,omitempty"`
-	RequestPolicy *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
+	ReadThreshold uint64 `protobuf:"fixed64,37,opt,name=read_threshold,json=readThreshold,proto3" json:"read_threshold,omitempty"`
+	// The point deletes above it are kept. Zero in format versions 1 to 5, where it equals gc_threshold.
+	DeleteThreshold uint64 `protobuf:"fixed64,50,opt,name=delete_threshold,json=deleteThreshold,proto3" json:"delete_threshold,omitempty"`
+	// No point delete, and no range delete, of the shard or its ancestors has committed below these timestamps.
+	FirstPointDeleteTimestamp uint64         `protobuf:"fixed64,51,opt,name=first_point_delete_timestamp,json=firstPointDeleteTimestamp,proto3" json:"first_point_delete_timestamp,omitempty"`
+	FirstRangeDeleteTimestamp uint64         `protobuf:"fixed64,52,opt,name=first_range_delete_timestamp,json=firstRangeDeleteTimestamp,proto3" json:"first_range_delete_timestamp,omitempty"`
+	RequestPolicy             *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
 	// In log order.
 	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2171,7 +2256,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2268,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2281,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -2346,6 +2431,27 @@ func (x *Metadata) GetReadThreshold() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetDeleteThreshold() uint64 {
+	if x != nil {
+		return x.DeleteThreshold
+	}
+	return 0
+}
+
+func (x *Metadata) GetFirstPointDeleteTimestamp() uint64 {
+	if x != nil {
+		return x.FirstPointDeleteTimestamp
+	}
+	return 0
+}
+
+func (x *Metadata) GetFirstRangeDeleteTimestamp() uint64 {
+	if x != nil {
+		return x.FirstRangeDeleteTimestamp
+	}
+	return 0
+}
+
 func (x *Metadata) GetRequestPolicy() *RequestPolicy {
 	if x != nil {
 		return x.RequestPolicy
@@ -2373,7 +2479,7 @@ type SealRemoval struct {
 
 func (x *SealRemoval) Reset() {
 	*x = SealRemoval{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2491,7 @@ func (x *SealRemoval) String() string {
 func (*SealRemoval) ProtoMessage() {}
 
 func (x *SealRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2504,7 @@ func (x *SealRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRemoval.ProtoReflect.Descriptor instead.
 func (*SealRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SealRemoval) GetStart() []byte {
@@ -2434,7 +2540,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2552,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2565,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -2496,7 +2602,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2614,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2627,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2559,7 +2665,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2677,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2690,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2636,7 +2742,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2754,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2767,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2717,7 +2823,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xc1\b\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xf0\b\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -2736,7 +2842,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
 	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplit\x12C\n" +
-	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSeals\x12P\n" +
+	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSeals\x12-\n" +
+	"\x04load\x18\x1e \x01(\v2\x17.tidemark.shard.v1.LoadH\x00R\x04load\x12P\n" +
 	"\x12set_request_policy\x182 \x01(\v2 .tidemark.shard.v1.RequestPolicyH\x00R\x10setRequestPolicyB\x06\n" +
 	"\x04kind\"\x88\x02\n" +
 	"\aPrepare\x12-\n" +
@@ -2775,7 +2882,10 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\x90\x01\n" +
+	"generation\"W\n" +
+	"\x04Load\x12)\n" +
+	"\x10filter_timestamp\x18\x01 \x01(\x06R\x0ffilterTimestamp\x12$\n" +
+	"\x04rows\x18\x02 \x03(\v2\x10.tidemark.v1.RowR\x04rows\"\x90\x01\n" +
 	"\vChangeSeals\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
@@ -2785,13 +2895,15 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tAdvanceGC\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\x12+\n" +
 	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\x128\n" +
-	"\x18passes_unresolved_writes\x18\f \x01(\bR\x16passesUnresolvedWrites\"\x99\x02\n" +
+	"\x18passes_unresolved_writes\x18\f \x01(\bR\x16passesUnresolvedWrites\"\xcc\x02\n" +
 	"\bGCPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12/\n" +
 	"\x13history_nanoseconds\x18\x02 \x01(\x03R\x12historyNanoseconds\x12@\n" +
 	"\x1cerasure_deadline_nanoseconds\x18\x03 \x01(\x03R\x1aerasureDeadlineNanoseconds\x123\n" +
 	"\x05holds\x18\x04 \x03(\v2\x1d.tidemark.shard.v1.HoldRecordR\x05holds\x12K\n" +
-	"\"first_erasure_deadline_nanoseconds\x18\x05 \x01(\x03R\x1ffirstErasureDeadlineNanoseconds\"\xa7\x01\n" +
+	"\"first_erasure_deadline_nanoseconds\x18\x05 \x01(\x03R\x1ffirstErasureDeadlineNanoseconds\x121\n" +
+	"\tload_jobs\x18\n" +
+	" \x03(\v2\x14.tidemark.v1.LoadJobR\bloadJobs\"\xa7\x01\n" +
 	"\n" +
 	"HoldRecord\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12\x18\n" +
@@ -2880,7 +2992,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xcb\t\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xf8\n" +
+	"\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2904,7 +3017,10 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12C\n" +
 	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x124\n" +
 	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12%\n" +
-	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12G\n" +
+	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12)\n" +
+	"\x10delete_threshold\x182 \x01(\x06R\x0fdeleteThreshold\x12?\n" +
+	"\x1cfirst_point_delete_timestamp\x183 \x01(\x06R\x19firstPointDeleteTimestamp\x12?\n" +
+	"\x1cfirst_range_delete_timestamp\x184 \x01(\x06R\x19firstRangeDeleteTimestamp\x12G\n" +
 	"\x0erequest_policy\x18& \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
@@ -2948,7 +3064,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2957,100 +3073,106 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolve)(nil),                      // 4: tidemark.shard.v1.Resolve
 	(*Finish)(nil),                       // 5: tidemark.shard.v1.Finish
 	(*Cancel)(nil),                       // 6: tidemark.shard.v1.Cancel
-	(*ChangeSeals)(nil),                  // 7: tidemark.shard.v1.ChangeSeals
-	(*AdvanceGC)(nil),                    // 8: tidemark.shard.v1.AdvanceGC
-	(*GCPolicy)(nil),                     // 9: tidemark.shard.v1.GCPolicy
-	(*HoldRecord)(nil),                   // 10: tidemark.shard.v1.HoldRecord
-	(*RequestPolicy)(nil),                // 11: tidemark.shard.v1.RequestPolicy
-	(*SettingVersion)(nil),               // 12: tidemark.shard.v1.SettingVersion
-	(*PurgeLimits)(nil),                  // 13: tidemark.shard.v1.PurgeLimits
-	(*Split)(nil),                        // 14: tidemark.shard.v1.Split
-	(*FinishSplit)(nil),                  // 15: tidemark.shard.v1.FinishSplit
-	(*ChangeReplicas)(nil),               // 16: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 17: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 18: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 19: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 20: tidemark.shard.v1.RejoinRecord
-	(*Recovery)(nil),                     // 21: tidemark.shard.v1.Recovery
-	(*Membership)(nil),                   // 22: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 23: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 24: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 25: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 26: tidemark.shard.v1.Metadata
-	(*SealRemoval)(nil),                  // 27: tidemark.shard.v1.SealRemoval
-	(*ExpiredRequests)(nil),              // 28: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 29: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 30: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 31: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 32: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 33: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 34: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 35: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 36: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardRecovery)(nil),     // 37: tidemark.v1.ShardRecovery
-	(*tidemarkpb.ShardDescriptor)(nil),   // 38: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 39: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 40: tidemark.v1.ErrorCode
+	(*Load)(nil),                         // 7: tidemark.shard.v1.Load
+	(*ChangeSeals)(nil),                  // 8: tidemark.shard.v1.ChangeSeals
+	(*AdvanceGC)(nil),                    // 9: tidemark.shard.v1.AdvanceGC
+	(*GCPolicy)(nil),                     // 10: tidemark.shard.v1.GCPolicy
+	(*HoldRecord)(nil),                   // 11: tidemark.shard.v1.HoldRecord
+	(*RequestPolicy)(nil),                // 12: tidemark.shard.v1.RequestPolicy
+	(*SettingVersion)(nil),               // 13: tidemark.shard.v1.SettingVersion
+	(*PurgeLimits)(nil),                  // 14: tidemark.shard.v1.PurgeLimits
+	(*Split)(nil),                        // 15: tidemark.shard.v1.Split
+	(*FinishSplit)(nil),                  // 16: tidemark.shard.v1.FinishSplit
+	(*ChangeReplicas)(nil),               // 17: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 18: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 19: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 20: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 21: tidemark.shard.v1.RejoinRecord
+	(*Recovery)(nil),                     // 22: tidemark.shard.v1.Recovery
+	(*Membership)(nil),                   // 23: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 24: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 25: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 26: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 27: tidemark.shard.v1.Metadata
+	(*SealRemoval)(nil),                  // 28: tidemark.shard.v1.SealRemoval
+	(*ExpiredRequests)(nil),              // 29: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 30: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 31: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 32: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 33: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 34: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 35: tidemark.v1.Span
+	(*tidemarkpb.Row)(nil),               // 36: tidemark.v1.Row
+	(*tidemarkpb.LoadJob)(nil),           // 37: tidemark.v1.LoadJob
+	(*tidemarkpb.Hold)(nil),              // 38: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 39: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardRecovery)(nil),     // 40: tidemark.v1.ShardRecovery
+	(*tidemarkpb.ShardDescriptor)(nil),   // 41: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 42: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 43: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	32, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	33, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
 	5,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
-	8,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
-	14, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	16, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	17, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	18, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	19, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
-	9,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	9,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
+	15, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
+	17, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	18, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	19, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	20, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	10, // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
 	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
-	15, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
-	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
-	11, // 16: tidemark.shard.v1.Command.set_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	32, // 17: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	33, // 18: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	4,  // 19: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	34, // 20: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	33, // 21: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	33, // 22: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	33, // 23: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	34, // 24: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
-	10, // 25: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	35, // 26: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	12, // 27: tidemark.shard.v1.RequestPolicy.roles_version:type_name -> tidemark.shard.v1.SettingVersion
-	13, // 28: tidemark.shard.v1.RequestPolicy.limits:type_name -> tidemark.shard.v1.PurgeLimits
-	12, // 29: tidemark.shard.v1.PurgeLimits.version:type_name -> tidemark.shard.v1.SettingVersion
-	36, // 30: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	37, // 31: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
-	38, // 32: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	20, // 33: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	32, // 34: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	39, // 35: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	32, // 36: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	33, // 37: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	34, // 38: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	38, // 39: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	23, // 40: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	24, // 41: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	25, // 42: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	30, // 43: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	20, // 44: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	29, // 45: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
-	9,  // 46: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	28, // 47: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	27, // 48: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
-	11, // 49: tidemark.shard.v1.Metadata.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	21, // 50: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	31, // 51: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	40, // 52: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	16, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
+	8,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
+	7,  // 16: tidemark.shard.v1.Command.load:type_name -> tidemark.shard.v1.Load
+	12, // 17: tidemark.shard.v1.Command.set_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	33, // 18: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	34, // 19: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	4,  // 20: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
+	35, // 21: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	34, // 22: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	34, // 23: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	34, // 24: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	36, // 25: tidemark.shard.v1.Load.rows:type_name -> tidemark.v1.Row
+	35, // 26: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	11, // 27: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	37, // 28: tidemark.shard.v1.GCPolicy.load_jobs:type_name -> tidemark.v1.LoadJob
+	38, // 29: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	13, // 30: tidemark.shard.v1.RequestPolicy.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	14, // 31: tidemark.shard.v1.RequestPolicy.limits:type_name -> tidemark.shard.v1.PurgeLimits
+	13, // 32: tidemark.shard.v1.PurgeLimits.version:type_name -> tidemark.shard.v1.SettingVersion
+	39, // 33: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	40, // 34: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
+	41, // 35: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	21, // 36: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	33, // 37: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	42, // 38: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	33, // 39: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	34, // 40: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	35, // 41: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	41, // 42: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	24, // 43: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	25, // 44: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	26, // 45: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	31, // 46: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	21, // 47: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	30, // 48: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	10, // 49: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	29, // 50: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	28, // 51: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	12, // 52: tidemark.shard.v1.Metadata.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	22, // 53: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	32, // 54: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	43, // 55: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -3075,6 +3197,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_FinishSplit)(nil),
 		(*Command_ChangeSeals)(nil),
+		(*Command_Load)(nil),
 		(*Command_SetRequestPolicy)(nil),
 	}
 	type x struct{}
@@ -3083,7 +3206,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

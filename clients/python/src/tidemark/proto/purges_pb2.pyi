@@ -13,6 +13,7 @@ class PurgeState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     PURGE_STATE_COMMITTED: _ClassVar[PurgeState]
     PURGE_STATE_ERASED: _ClassVar[PurgeState]
     PURGE_STATE_GIVEN_UP: _ClassVar[PurgeState]
+    PURGE_STATE_UNDONE: _ClassVar[PurgeState]
 
 class ErasureDelayReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -28,6 +29,7 @@ PURGE_STATE_UNSPECIFIED: PurgeState
 PURGE_STATE_COMMITTED: PurgeState
 PURGE_STATE_ERASED: PurgeState
 PURGE_STATE_GIVEN_UP: PurgeState
+PURGE_STATE_UNDONE: PurgeState
 ERASURE_DELAY_REASON_UNSPECIFIED: ErasureDelayReason
 ERASURE_DELAY_REASON_HISTORY: ErasureDelayReason
 ERASURE_DELAY_REASON_GC_HOLD: ErasureDelayReason
@@ -196,18 +198,20 @@ class ScanVersionsRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., start_timestamp: _Optional[int] = ..., read_timestamp: _Optional[int] = ..., older_than: _Optional[int] = ...) -> None: ...
 
 class Version(_message.Message):
-    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp")
+    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp", "loaded_timestamp")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DELETED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     OVERWRITTEN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    LOADED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     timestamp: int
     deleted_timestamp: int
     overwritten_timestamp: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ...) -> None: ...
+    loaded_timestamp: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ..., loaded_timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanVersionsResponse(_message.Message):
     __slots__ = ("versions", "next_request")
