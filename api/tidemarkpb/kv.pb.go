@@ -44,7 +44,7 @@ const (
 	ErrorCode_ERROR_CODE_REQUEST_EXPIRED ErrorCode = 9
 	// No attempt with this ID will apply. Retry with a new ID and the same cutoff.
 	ErrorCode_ERROR_CODE_ABORTED ErrorCode = 10
-	// A prepared write overlaps a key of the write. Retry with the same ID.
+	// A prepared write overlaps a key of the write, or the keys of a strict read keep changing. Retry, a write with the same ID.
 	ErrorCode_ERROR_CODE_CONFLICT          ErrorCode = 11
 	ErrorCode_ERROR_CODE_DISK_FULL         ErrorCode = 12
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 13
@@ -653,8 +653,8 @@ type WriteRequest struct {
 	// If not zero, the position in mutations, from 1, of the key whose shard decides a write without a
 	// precondition or range deletes. Reads on that shard do not wait for the write. A retry must repeat it.
 	HomePosition uint32 `protobuf:"varint,8,opt,name=home_position,json=homePosition,proto3" json:"home_position,omitempty"`
-	// The highest commit or read timestamp that the caller has received. The write commits above it on any shard, unless
-	// it is over the maximum clock offset ahead of a node that serves the write, which then ignores it. A retry may change it.
+	// The highest commit or read timestamp that the caller has received from this cluster. The write commits above it on any shard.
+	// A value that is ahead of both the clocks and the cluster's timestamps gets INVALID_ARGUMENT. A retry may change it.
 	AfterTimestamp uint64 `protobuf:"fixed64,9,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
 	// Only nodes set it, to serve Purges.CreateSeal and Purges.RemoveSeal. The write then has no other operation.
 	SealChange    *SealChange `protobuf:"bytes,16,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
@@ -1246,6 +1246,8 @@ type MultiGetRequest struct {
 	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// If zero, the read sees every write acknowledged earlier.
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// As in ScanRequest.
+	Strict        bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1294,13 @@ func (x *MultiGetRequest) GetReadTimestamp() uint64 {
 		return x.ReadTimestamp
 	}
 	return 0
+}
+
+func (x *MultiGetRequest) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
 }
 
 type MultiGetResponse struct {
@@ -1459,7 +1468,10 @@ type ScanRequest struct {
 	// If set, the rows have no values.
 	KeysOnly bool `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// If set, the page has row_count but no rows, and a limit of zero means none. It excludes keys_only.
-	CountOnly     bool `protobuf:"varint,8,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	CountOnly bool `protobuf:"varint,8,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// Makes a latest read return the rows of one instant during the call, even across shards. It fails with CONFLICT
+	// while its keys lie on several shards and keep changing. It has no effect with a read_timestamp.
+	Strict        bool `protobuf:"varint,10,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1558,13 @@ func (x *ScanRequest) GetKeysOnly() bool {
 func (x *ScanRequest) GetCountOnly() bool {
 	if x != nil {
 		return x.CountOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetStrict() bool {
+	if x != nil {
+		return x.Strict
 	}
 	return false
 }
@@ -2687,6 +2706,8 @@ type GetRoutesResponse struct {
 	ClockTimestamp uint64 `protobuf:"fixed64,5,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
 	// The node has not compared its clock with another node's since it started, so clock_timestamp may be far off.
 	IsClockUnchecked bool `protobuf:"varint,6,opt,name=is_clock_unchecked,json=isClockUnchecked,proto3" json:"is_clock_unchecked,omitempty"`
+	// The clusters that this one continues, oldest first. Each recovery founds a successor, which may lack its predecessor's last writes.
+	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	// The version of this API that the node serves. A node ignores the request fields of later versions, so a client
 	// must refuse a node whose version is below its own.
 	ApiVersion    uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
@@ -2764,6 +2785,13 @@ func (x *GetRoutesResponse) GetIsClockUnchecked() bool {
 		return x.IsClockUnchecked
 	}
 	return false
+}
+
+func (x *GetRoutesResponse) GetPredecessorClusterIds() []uint64 {
+	if x != nil {
+		return x.PredecessorClusterIds
+	}
+	return nil
 }
 
 func (x *GetRoutesResponse) GetApiVersion() uint32 {
@@ -2867,10 +2895,12 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12)\n" +
-	"\x10source_timestamp\x18\x03 \x01(\x06R\x0fsourceTimestamp\"L\n" +
+	"\x10source_timestamp\x18\x03 \x01(\x06R\x0fsourceTimestamp\"d\n" +
 	"\x0fMultiGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"_\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
+	"\x06strict\x18\n" +
+	" \x01(\bR\x06strict\"_\n" +
 	"\x10MultiGetResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"8\n" +
@@ -2879,7 +2909,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x10GetUsageResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\x94\x02\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\xac\x02\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
@@ -2889,7 +2919,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rwritten_after\x18\x06 \x01(\x06R\fwrittenAfter\x12\x1b\n" +
 	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\b \x01(\bR\tcountOnly\"\xb2\x01\n" +
+	"count_only\x18\b \x01(\bR\tcountOnly\x12\x16\n" +
+	"\x06strict\x18\n" +
+	" \x01(\bR\x06strict\"\xb2\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
@@ -2972,7 +3004,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x10GetRoutesRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\x9f\x02\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xd7\x02\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -2980,7 +3012,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp\x12,\n" +
-	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x12\x1f\n" +
+	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x126\n" +
+	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12\x1f\n" +
 	"\vapi_version\x18\x14 \x01(\rR\n" +
 	"apiVersion*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +

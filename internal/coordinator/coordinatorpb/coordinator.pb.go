@@ -44,6 +44,8 @@ type ShardRequest struct {
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
 	// Return once the shard has committed an entry at or above this timestamp.
 	ReachTimestamp uint64 `protobuf:"fixed64,60,opt,name=reach_timestamp,json=reachTimestamp,proto3" json:"reach_timestamp,omitempty"`
+	// Fail with ABORTED if a matching write has committed.
+	CheckUnchanged *ChangeQuery `protobuf:"bytes,61,opt,name=check_unchanged,json=checkUnchanged,proto3" json:"check_unchanged,omitempty"`
 	// Return the replica's report, once the node's floor is durably at or above floor.
 	GetVoterReport bool   `protobuf:"varint,10,opt,name=get_voter_report,json=getVoterReport,proto3" json:"get_voter_report,omitempty"`
 	Floor          uint64 `protobuf:"fixed64,13,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -187,6 +189,13 @@ func (x *ShardRequest) GetReachTimestamp() uint64 {
 		return x.ReachTimestamp
 	}
 	return 0
+}
+
+func (x *ShardRequest) GetCheckUnchanged() *ChangeQuery {
+	if x != nil {
+		return x.CheckUnchanged
+	}
+	return nil
 }
 
 func (x *ShardRequest) GetGetVoterReport() bool {
@@ -336,6 +345,68 @@ func (x *ShardRequest) GetRelay() *Relay {
 	return nil
 }
 
+// ChangeQuery matches the writes of spans above since, up to the shard's latest timestamp. The shard first reaches through.
+type ChangeQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted and disjoint.
+	Spans         []*tidemarkpb.Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Since         uint64             `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	Through       uint64             `protobuf:"fixed64,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeQuery) Reset() {
+	*x = ChangeQuery{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeQuery) ProtoMessage() {}
+
+func (x *ChangeQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeQuery.ProtoReflect.Descriptor instead.
+func (*ChangeQuery) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangeQuery) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ChangeQuery) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ChangeQuery) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // PreparedPutQuery matches the puts in spans that were prepared at or below through.
 type PreparedPutQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +418,7 @@ type PreparedPutQuery struct {
 
 func (x *PreparedPutQuery) Reset() {
 	*x = PreparedPutQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +430,7 @@ func (x *PreparedPutQuery) String() string {
 func (*PreparedPutQuery) ProtoMessage() {}
 
 func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +443,7 @@ func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedPutQuery.ProtoReflect.Descriptor instead.
 func (*PreparedPutQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PreparedPutQuery) GetSpans() []*tidemarkpb.Span {
@@ -404,7 +475,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +487,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +500,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
@@ -475,7 +546,7 @@ type SealPriority struct {
 
 func (x *SealPriority) Reset() {
 	*x = SealPriority{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +558,7 @@ func (x *SealPriority) String() string {
 func (*SealPriority) ProtoMessage() {}
 
 func (x *SealPriority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +571,7 @@ func (x *SealPriority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPriority.ProtoReflect.Descriptor instead.
 func (*SealPriority) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealPriority) GetOperationHash() uint32 {
@@ -543,7 +614,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +626,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +639,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -615,7 +686,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +698,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +711,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -758,7 +829,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +841,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +854,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -812,7 +883,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +895,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +908,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -864,7 +935,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +947,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +960,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -911,7 +982,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +994,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1007,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -964,7 +1035,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xaf\f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xfe\f\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -977,7 +1048,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\arequest\x18\a \x01(\v2\x14.tidemark.v1.RequestR\arequest\x124\n" +
 	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12,\n" +
 	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12'\n" +
-	"\x0freach_timestamp\x18< \x01(\x06R\x0ereachTimestamp\x12(\n" +
+	"\x0freach_timestamp\x18< \x01(\x06R\x0ereachTimestamp\x12M\n" +
+	"\x0fcheck_unchanged\x18= \x01(\v2$.tidemark.coordinator.v1.ChangeQueryR\x0echeckUnchanged\x12(\n" +
 	"\x10get_voter_report\x18\n" +
 	" \x01(\bR\x0egetVoterReport\x12\x14\n" +
 	"\x05floor\x18\r \x01(\x06R\x05floor\x12!\n" +
@@ -1001,7 +1073,11 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
 	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
-	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
+	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"f\n" +
+	"\vChangeQuery\x12'\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x06R\athrough\"U\n" +
 	"\x10PreparedPutQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\"\xb5\x01\n" +
@@ -1065,71 +1141,74 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
-	(*PreparedPutQuery)(nil),                // 1: tidemark.coordinator.v1.PreparedPutQuery
-	(*ResultQuery)(nil),                     // 2: tidemark.coordinator.v1.ResultQuery
-	(*SealPriority)(nil),                    // 3: tidemark.coordinator.v1.SealPriority
-	(*Relay)(nil),                           // 4: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),                   // 5: tidemark.coordinator.v1.ShardResponse
-	(*CommittedWrite)(nil),                  // 6: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 7: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 8: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                           // 9: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 10: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 11: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 12: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 13: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 14: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 15: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 16: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 17: tidemark.shard.v1.RequestPolicy
-	(*tidemarkpb.SealChange)(nil),           // 18: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 19: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 20: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 21: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 22: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 23: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 24: tidemark.v1.LoadResponse
+	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
+	(*PreparedPutQuery)(nil),                // 2: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),                     // 3: tidemark.coordinator.v1.ResultQuery
+	(*SealPriority)(nil),                    // 4: tidemark.coordinator.v1.SealPriority
+	(*Relay)(nil),                           // 5: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 6: tidemark.coordinator.v1.ShardResponse
+	(*CommittedWrite)(nil),                  // 7: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 8: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 9: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                           // 10: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 11: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 12: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 13: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 14: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 15: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 16: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 17: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 18: tidemark.shard.v1.RequestPolicy
+	(*tidemarkpb.SealChange)(nil),           // 19: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 20: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 21: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 22: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 23: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 24: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 25: tidemark.v1.LoadResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	10, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	11, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	12, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	2,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
-	1,  // 4: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	13, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	14, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	3,  // 7: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	3,  // 8: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	15, // 9: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
-	6,  // 10: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	16, // 11: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	17, // 12: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	4,  // 13: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	13, // 14: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	12, // 15: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	18, // 16: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	13, // 17: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	19, // 18: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	20, // 19: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	21, // 20: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	22, // 21: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	13, // 22: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	23, // 23: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	15, // 24: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	24, // 25: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	17, // 26: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	12, // 27: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 28: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	5,  // 29: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	20, // 30: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	11, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	12, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
+	13, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	3,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	2,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
+	14, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	15, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	4,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	4,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	16, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	7,  // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	17, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	18, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	5,  // 14: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	14, // 15: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	14, // 16: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	13, // 17: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	19, // 18: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	14, // 19: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	20, // 20: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	21, // 21: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	22, // 22: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	23, // 23: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	14, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	24, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	16, // 26: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	25, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	18, // 28: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	13, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 30: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	6,  // 31: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	21, // 32: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -1143,7 +1222,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -237,12 +237,14 @@ class GetResponse(_message.Message):
     def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class MultiGetRequest(_message.Message):
-    __slots__ = ("keys", "read_timestamp")
+    __slots__ = ("keys", "read_timestamp", "strict")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    STRICT_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     read_timestamp: int
-    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+    strict: bool
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., strict: bool = ...) -> None: ...
 
 class MultiGetResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp")
@@ -267,7 +269,7 @@ class GetUsageResponse(_message.Message):
     def __init__(self, row_count: _Optional[int] = ..., byte_count: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only")
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only", "strict")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -276,6 +278,7 @@ class ScanRequest(_message.Message):
     WRITTEN_AFTER_FIELD_NUMBER: _ClassVar[int]
     KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
+    STRICT_FIELD_NUMBER: _ClassVar[int]
     span: Span
     read_timestamp: int
     replica_node_id: int
@@ -284,7 +287,8 @@ class ScanRequest(_message.Message):
     written_after: int
     keys_only: bool
     count_only: bool
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ...) -> None: ...
+    strict: bool
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ..., strict: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp", "remaining_span", "row_count")
@@ -475,13 +479,14 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "api_version")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "predecessor_cluster_ids", "api_version")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_UNCHECKED_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
@@ -489,5 +494,6 @@ class GetRoutesResponse(_message.Message):
     cluster_id: int
     clock_timestamp: int
     is_clock_unchecked: bool
+    predecessor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
     api_version: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., api_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...
