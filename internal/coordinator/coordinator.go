@@ -87,6 +87,7 @@ type Coordinator struct {
 	// receiptWaiters wait for the visit after the one in progress, if isVisitingReceipts is set.
 	receiptWaiters     []func(*pb.Error)
 	isVisitingReceipts bool
+	loadIntoShard      ShardLoader
 	stats              Stats
 }
 
@@ -131,21 +132,17 @@ func (coordinator *Coordinator) ServeDirectory(request *pb.Request, respond Resp
 }
 
 func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, respond Responder) {
-	stats, size := &coordinator.stats, request.SizeVT()
-	// Client load must not starve the cluster's own metadata requests.
-	if !isDirectory && (stats.ActiveRequestCount >= maxRequestCount || coordinator.requestBytes+size > maxRequestBytes) {
-		stats.RefusedCount++
-		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"node %d is forwarding %d requests of %d bytes; the limits are %d and %d",
-			coordinator.options.NodeID, stats.ActiveRequestCount, coordinator.requestBytes, maxRequestCount, maxRequestBytes)})
-		return
+	size := request.SizeVT()
+	if !isDirectory { // Client load must not starve the cluster's own metadata requests.
+		failure := coordinator.checkCapacity(size)
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
 	}
-	stats.RequestCount++
-	stats.ActiveRequestCount++
-	coordinator.requestBytes += size
+	coordinator.beginRequest(size)
 	finish := func(response *pb.Response) {
-		stats.ActiveRequestCount--
-		coordinator.requestBytes -= size
+		coordinator.endRequest(size)
 		respond(response)
 	}
 	job := &job{coordinator: coordinator, isDirectory: isDirectory, timeout: requestTimeout}
@@ -170,6 +167,28 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 			finish(&pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: uint64(cutoff)}})
 		})
 	}
+}
+
+// checkCapacity refuses, and counts, a client's request of size bytes that would exceed the limits.
+func (coordinator *Coordinator) checkCapacity(size int) *pb.Error {
+	stats := &coordinator.stats
+	if stats.ActiveRequestCount < maxRequestCount && coordinator.requestBytes+size <= maxRequestBytes {
+		return nil
+	}
+	stats.RefusedCount++
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is forwarding %d requests of %d bytes; the limits are %d and %d",
+		coordinator.options.NodeID, stats.ActiveRequestCount, coordinator.requestBytes, maxRequestCount, maxRequestBytes)
+}
+
+func (coordinator *Coordinator) beginRequest(size int) {
+	coordinator.stats.RequestCount++
+	coordinator.stats.ActiveRequestCount++
+	coordinator.requestBytes += size
+}
+
+func (coordinator *Coordinator) endRequest(size int) {
+	coordinator.stats.ActiveRequestCount--
+	coordinator.requestBytes -= size
 }
 
 func (coordinator *Coordinator) getRoutes(isDirectory bool) *routing.Cache {

@@ -42,6 +42,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.serveRequest()
 	case request.Command != nil:
 		handler.proposeCommand()
+	case request.Load != nil:
+		handler.loadRows()
 	case request.GetReadTimestamp:
 		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {

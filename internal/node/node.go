@@ -162,7 +162,7 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 		node.clock.Observe(hlc.Timestamp(after))
 		request.Write.AfterTimestamp = 0
 	}
-	if len(request.Write.GetRangeDeletes()) > 0 {
+	if request.Write.IsPurge() {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {
 		node.serveRequest(request, respond)

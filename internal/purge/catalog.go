@@ -98,7 +98,10 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 // FindByID returns the purge with a well-formed ID, or nil if the directory has no such receipt.
 func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge, error) {
 	for purge, err := range catalog.scanReceipts(ctx, makePrefixSpan(receiptPrefix+purgeID+"/"), 0) {
-		return purge, err
+		if err != nil {
+			return nil, err
+		}
+		return purge, catalog.addUndoneStates(ctx, []*pb.Purge{purge})
 	}
 	return nil, nil
 }
@@ -161,6 +164,10 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 			break
 		}
 		response.Purges, pageBytes = append(response.Purges, purge), pageBytes+purge.SizeVT()
+	}
+	err := catalog.addUndoneStates(ctx, response.Purges)
+	if err != nil {
+		return nil, err
 	}
 	// This is read last, so that it covers the rows that expired during the scan.
 	expired, err := catalog.getRow(ctx, expiredKey)

@@ -86,10 +86,13 @@ func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 		!slices.ContainsFunc(purge.ListCoveredSpans(), func(span *pb.Span) bool { return marks.GetLowestIn(span.GetKeySpan()) < commit }))
 }
 
-// DescribeErasure sets the state, deadline and delays of purge.
+// DescribeErasure sets the state, deadline and delays of purge. It keeps the state PURGE_STATE_UNDONE, which Catalog sets.
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	purge.ErasureDeadline = cmp.Or(purge.ErasureDeadline, uint64(commit.Add(progress.defaultDeadline)))
+	if purge.State == pb.PurgeState_PURGE_STATE_UNDONE {
+		return
+	}
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})

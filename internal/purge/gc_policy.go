@@ -14,7 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// The GC policy (history, erasure deadline and holds) is one setting of the directory. Each shard's
+// The GC policy (history, erasure deadline, holds and load jobs) is one setting of the directory. Each shard's
 // leader logs it, and the shard's state machine enforces it.
 
 const (
@@ -172,6 +172,7 @@ func (service *Service) runPolicyTick() {
 			})
 		})
 	}
+	service.expireLoadJobs()
 	for _, record := range service.policy.GetHolds() {
 		service.maintainHold(record.Hold)
 	}

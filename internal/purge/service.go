@@ -63,6 +63,7 @@ type Service struct {
 	runningTime   runningTime
 	isExpiring    bool
 	partialExpiry partialExpiry
+	undone        undoneCache
 	stats         Stats
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -29,7 +30,18 @@ func (policy *GCPolicy) GetHeldTimestamp(span keyspan.Span) hlc.Timestamp {
 	return lowest
 }
 
-// CopyWithoutHolds returns the policy of the directory shard, whose keys no hold covers.
+// GetLowestAsOf returns the lowest as-of time of a load job that overlaps span, or MaxTimestamp.
+func (policy *GCPolicy) GetLowestAsOf(span keyspan.Span) hlc.Timestamp {
+	lowest := hlc.MaxTimestamp
+	for _, job := range policy.GetLoadJobs() {
+		if job.Span.GetKeySpan().Overlaps(span) {
+			lowest = min(lowest, hlc.Timestamp(job.AsOf))
+		}
+	}
+	return lowest
+}
+
+// CopyWithoutHolds returns the policy of the directory shard, whose keys no hold or load job covers.
 func (policy *GCPolicy) CopyWithoutHolds() *GCPolicy {
 	return &GCPolicy{
 		Version: policy.Version, HistoryNanoseconds: policy.HistoryNanoseconds, ErasureDeadlineNanoseconds: policy.ErasureDeadlineNanoseconds,
@@ -47,6 +59,11 @@ func (policy *GCPolicy) ClipTo(span keyspan.Span) *GCPolicy {
 			clipped.Holds = append(clipped.Holds, record)
 		}
 	}
+	for _, job := range policy.LoadJobs {
+		if job.Span.GetKeySpan().Overlaps(span) {
+			clipped.LoadJobs = append(clipped.LoadJobs, job)
+		}
+	}
 	return clipped
 }
 
@@ -55,5 +72,8 @@ func (policy *GCPolicy) HasSameEffect(other *GCPolicy) bool {
 	return policy.GetHistory() == other.GetHistory() && policy.GetErasureDeadline() == other.GetErasureDeadline() &&
 		slices.EqualFunc(policy.GetHolds(), other.GetHolds(), func(left, right *HoldRecord) bool {
 			return left.Hold.Timestamp == right.Hold.Timestamp && left.Hold.Span.GetKeySpan().Equal(right.Hold.Span.GetKeySpan())
+		}) &&
+		slices.EqualFunc(policy.GetLoadJobs(), other.GetLoadJobs(), func(left, right *pb.LoadJob) bool {
+			return left.AsOf == right.AsOf && left.Span.GetKeySpan().Equal(right.Span.GetKeySpan())
 		})
 }

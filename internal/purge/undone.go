@@ -1,0 +1,141 @@
+package purge
+
+import (
+	"context"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	// undonePrefix is followed by the ID of an undone purge. The row is empty. It lies outside rowPrefix and never expires:
+	// a receipt that is published again would otherwise outlast it, and be reported erased.
+	undonePrefix = "purge-undone/"
+	// maxUndoneCacheBytes is the size at which undoneCache is emptied.
+	maxUndoneCacheBytes = 16 << 20
+)
+
+// undoneCache holds receipts that are known to be undone, so that the chunks of a load need not read them again.
+type undoneCache struct {
+	receipts  map[string]*shardpb.Receipt
+	byteCount int
+}
+
+func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
+	if cache.receipts == nil || cache.byteCount >= maxUndoneCacheBytes {
+		*cache = undoneCache{receipts: map[string]*shardpb.Receipt{}}
+	}
+	cache.receipts[receipt.GetPurgeID()] = receipt
+	cache.byteCount += receipt.SizeVT()
+}
+
+// MarkUndone gives purge, a published receipt, the state PURGE_STATE_UNDONE. It calls done with the IDs of the undone
+// purges that overlap the hull of its keys and did not commit before it. Those include its own.
+func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string, failure *pb.Error)) {
+	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(undonePrefix + purge.Id)}}}
+	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+		if response.Error != nil {
+			done(nil, response.Error)
+			return
+		}
+		marks := makeSpanAfter(undonePrefix, hlc.Timestamp(purge.CommitTimestamp-1))
+		service.listUndoneIDs(purge, nil, pb.NewSpan(marks), nil, done)
+	})
+}
+
+// listUndoneIDs appends to undoneIDs the purges of marks, and of the marks in unread, whose hulls overlap that of purge.
+func (service *Service) listUndoneIDs(purge *pb.Purge, marks []*pb.Row, unread *pb.Span, undoneIDs []string,
+	done func([]string, *pb.Error),
+) {
+	proceed := func(failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			service.listUndoneIDs(purge, marks, unread, undoneIDs, done)
+		}
+	}
+	switch {
+	case len(marks) > 0:
+		service.FindReceipt(string(marks[0].Key[len(undonePrefix):]), func(receipt *shardpb.Receipt, failure *pb.Error) {
+			hull := getHull(mergeSpans(purge.ListCoveredSpans()))
+			if receipt != nil && receipt.ToPurge().OverlapsSpan(hull) {
+				undoneIDs = append(undoneIDs, receipt.GetPurgeID())
+			}
+			marks = marks[1:]
+			proceed(failure)
+		})
+	case unread != nil:
+		service.readPage(&pb.ScanRequest{Span: unread}, func(rows []*pb.Row, remaining *pb.Span, failure *pb.Error) {
+			marks, unread = rows, remaining
+			proceed(failure)
+		})
+	default:
+		done(undoneIDs, nil)
+	}
+}
+
+// FindUndoneReceipts calls done with the immutable receipts of purgeIDs. It fails with INVALID_ARGUMENT unless each is undone.
+func (service *Service) FindUndoneReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
+	service.appendUndoneReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), done)
+}
+
+func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
+	for len(purgeIDs) > 0 && service.undone.receipts[purgeIDs[0]] != nil {
+		receipts, purgeIDs = append(receipts, service.undone.receipts[purgeIDs[0]]), purgeIDs[1:]
+	}
+	if len(purgeIDs) == 0 {
+		done(receipts, nil)
+		return
+	}
+	service.readUndoneReceipt(purgeIDs[0], func(receipt *shardpb.Receipt, failure *pb.Error) {
+		switch {
+		case failure != nil:
+			done(nil, failure)
+		case receipt == nil:
+			done(nil, newInvalidError("undone_purge_ids has %.40q, but no receipt with that ID is marked undone", purgeIDs[0]))
+		default:
+			service.undone.addReceipt(receipt)
+			service.appendUndoneReceipts(receipts, purgeIDs, done)
+		}
+	})
+}
+
+// readUndoneReceipt calls done with the receipt of purgeID, or with nil unless that exists and is undone.
+func (service *Service) readUndoneReceipt(purgeID string, done func(*shardpb.Receipt, *pb.Error)) {
+	if _, isValid := shardpb.ParsePurgeID(purgeID); !isValid {
+		done(nil, nil)
+		return
+	}
+	service.getRows([][]byte{[]byte(undonePrefix + purgeID)}, func(marks []*pb.Row, failure *pb.Error) {
+		if len(marks) == 0 {
+			done(nil, failure)
+		} else {
+			service.FindReceipt(purgeID, done)
+		}
+	})
+}
+
+// addUndoneStates sets the state of those purges that are undone.
+func (catalog *Catalog) addUndoneStates(ctx context.Context, purges []*pb.Purge) error {
+	for batch := range slices.Chunk(purges, pb.MaxMultiGetKeyCount) {
+		request, purgesByKey := new(pb.MultiGetRequest), map[string]*pb.Purge{}
+		for _, purge := range batch {
+			request.Keys, purgesByKey[undonePrefix+purge.Id] = append(request.Keys, []byte(undonePrefix+purge.Id)), purge
+		}
+		response, err := catalog.ServeDirectory(ctx, &pb.Request{MultiGet: request})
+		if err != nil {
+			return err
+		}
+		var page pb.ScanResponse
+		err = page.UnmarshalVT(response.Scan.EncodedRows)
+		if err != nil {
+			return err
+		}
+		for _, mark := range page.Rows {
+			purgesByKey[string(mark.Key)].State = pb.PurgeState_PURGE_STATE_UNDONE
+		}
+	}
+	return nil
+}
