@@ -34,6 +34,8 @@ type tableDump struct {
 type entryDump struct {
 	Key       string        `json:"key"`
 	Timestamp hlc.Timestamp `json:"timestamp,string"`
+	// Origin is set for a loaded version.
+	Origin    hlc.Timestamp `json:"origin,string,omitempty"`
 	Operation string        `json:"op"`
 	Value     string        `json:"value"`
 }
@@ -92,9 +94,10 @@ func (app *app) dumpTable(path string, entryLimit uint64) (*tableDump, error) {
 		switch {
 		case uint64(len(dump.Entries)) == entryLimit:
 		case entry.IsDelete:
-			dump.Entries = append(dump.Entries, entryDump{app.formatData(entry.Key), entry.Timestamp, "delete", ""})
+			dump.Entries = append(dump.Entries, entryDump{app.formatData(entry.Key), entry.Timestamp, 0, "delete", ""})
 		default:
-			dump.Entries = append(dump.Entries, entryDump{app.formatData(entry.Key), entry.Timestamp, "put", app.formatData(entry.Value)})
+			put := entryDump{app.formatData(entry.Key), entry.Timestamp, entry.LoadedOrigin, "put", app.formatData(entry.Value)}
+			dump.Entries = append(dump.Entries, put)
 		}
 	}
 	return dump, cursor.GetError()

@@ -31,7 +31,7 @@ func TestDebugTableAndManifest(t *testing.T) {
 	require.Contains(t, runner.requireExit(0, "debug", "manifest", manifestPath).stdout, "[00000001.table]")
 	require.Equal(t, []tombstoneDump{{`["a", "b")`, 25, 30}}, runJSON[map[string][]checkpointDump](runner, "debug", "manifest", manifestPath)["checkpoints"][0].Tombstones)
 	require.Contains(t, runner.requireExit(0, "debug", "table", tablePath, "--entries", "5").stdout, `"hello\n"`)
-	require.Equal(t, []entryDump{{"greeting", 20, "delete", ""}}, runJSON[tableDump](runner, "debug", "table", tablePath, "--entries", "1").Entries)
+	require.Equal(t, []entryDump{{"greeting", 20, 0, "delete", ""}}, runJSON[tableDump](runner, "debug", "table", tablePath, "--entries", "1").Entries)
 
 	// Even root cannot open an executable for writing while it runs, as on a read-only mount.
 	require.NotContains(t, runner.runWithInput("", "debug", "manifest", "/proc/self/exe").stderr, "text file busy")

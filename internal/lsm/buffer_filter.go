@@ -19,9 +19,8 @@ type leafVersions struct {
 
 func (versions *leafVersions) GetVersionCount() int { return int(versions.leaf.count) }
 
-func (versions *leafVersions) GetVersion(position int) ([]byte, hlc.Timestamp) {
-	record := versions.chunks.getRecord(versions.leaf.records[position])
-	return table.GetRecordKey(record), table.GetRecordTimestamp(record)
+func (versions *leafVersions) GetVersion(position int) (key []byte, origin, commit hlc.Timestamp) {
+	return table.GetRecordVersion(versions.chunks.getRecord(versions.leaf.records[position]))
 }
 
 // EnableVectors makes a filtered cursor omit every hidden version after its last entry.
@@ -56,7 +55,7 @@ func (index *bufferIndex) setVector(current *node, vector *tombstone.DeletionVec
 // updateLeafVector returns the leaf's deletion vector, or nil if the scan meets no hidden version in it.
 func (cursor *bufferCursor) updateLeafVector(leaf *node) []hlc.Timestamp {
 	index := &cursor.buffer.index
-	if !cursor.usesVectors || !cursor.filter.MayHide(index.minTimestamp) {
+	if !cursor.usesVectors || !cursor.filter.MayHide(min(index.minTimestamp, cursor.buffer.getMinLoadedOrigin())) {
 		return nil
 	}
 	if leaf.vector == nil {

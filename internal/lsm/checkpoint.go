@@ -15,6 +15,8 @@ type Checkpoint struct {
 	metadata    []byte
 	segments    []*MetadataSegment
 	gcThreshold hlc.Timestamp
+	// deleteThreshold is at most gcThreshold.
+	deleteThreshold hlc.Timestamp
 	// buffers and added hold what the published checkpoint lacks.
 	buffers     []*writeBuffer
 	added       []tombstone.Tombstone
@@ -39,6 +41,7 @@ func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp
 		checkpoint.buffers, checkpoint.tombstones = next.buffers[:len(next.buffers)-1], next.tombstones
 		checkpoint.gcThreshold = max(next.gcThreshold, min(gcThreshold, highestTimestamp))
 	})
+	checkpoint.deleteThreshold = min(tree.deleteThreshold, checkpoint.gcThreshold)
 	return checkpoint
 }
 
@@ -87,7 +90,7 @@ func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*t
 		builder.expectedBytes += buffer.rawBytes / 2
 	}
 	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
-	flushed, err := builder.buildTable(openGarbageFilter(input, base.tables), checkpoint.tree.isClosed.Load)
+	flushed, err := builder.buildTable(openGarbageFilter(input, checkpoint.deleteThreshold, base.tables), checkpoint.tree.isClosed.Load)
 	for _, live := range flushed {
 		engine.flushedBytes.Add(live.file.FileBytes)
 	}
@@ -99,7 +102,7 @@ func (checkpoint *Checkpoint) makeChange(kind manifestpb.ChangeKind, base *versi
 	for _, buffer := range checkpoint.buffers {
 		minTimestamp = min(minTimestamp, buffer.minTimestamp)
 	}
-	change := spec.makeChange(kind, checkpoint.gcThreshold)
+	change := spec.makeChange(kind, checkpoint.gcThreshold, checkpoint.deleteThreshold)
 	change.Checkpoint.MetadataSegments = checkpoint.segments
 	change.Checkpoint.ShadowedFrom = lowerShadowedFrom(base.record, checkpoint.gcThreshold, minTimestamp, base.tables)
 	return change

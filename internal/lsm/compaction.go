@@ -239,9 +239,7 @@ func (compaction *Compaction) mergeTables() error {
 		return nil
 	}
 	builder.bypassesPageCache = areMostlyUncached(input.tables)
-	filter := openGarbageFilter(input, others)
-	filter.otherMinTimestamp = min(filter.otherMinTimestamp, base.gcThreshold+1) // A point delete may have to shadow a later write.
-	outputs, err := builder.buildTable(filter, compaction.isCancelled)
+	outputs, err := builder.buildTable(openGarbageFilter(input, base.deleteThreshold, others), compaction.isCancelled)
 	if err != nil {
 		if compaction.isReclamation && !compaction.isErasure && builder.writer != nil {
 			base.failedOutputBytes.Store(makeReclamationKey(compaction.inputs), builder.writer.GetWrittenBytes())

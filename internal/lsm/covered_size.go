@@ -46,7 +46,7 @@ func (view *View) EstimateCoveredBytes(query SizeQuery) (uint64, error) {
 	}
 	for _, live := range view.tables {
 		source := live.file.Table
-		if !tombstone.CoversVersion(query.Cutoff, source.MinTimestamp) || !estimate.beginSource() {
+		if !tombstone.CoversVersion(query.Cutoff, source.GetMinOrigin()) || !estimate.beginSource() {
 			continue
 		}
 		entryBytes := max(source.RawBytes/source.EntryCount, 1)
@@ -80,12 +80,12 @@ func (estimate *sizeEstimate) beginSource() bool {
 }
 
 func (estimate *sizeEstimate) addEntry(entry *table.Entry, weight float64) bool {
-	if !tombstone.CoversVersion(estimate.Cutoff, entry.Timestamp) || entry.IsDelete {
+	if !tombstone.CoversVersion(estimate.Cutoff, entry.GetOrigin()) || entry.IsDelete {
 		return true
 	}
 	spans := estimate.Spans
 	index := sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(entry.Key) })
-	if index == len(spans) || !spans[index].ContainsKey(entry.Key) || estimate.tombstones.IsHidden(entry.Key, entry.Timestamp) {
+	if index == len(spans) || !spans[index].ContainsKey(entry.Key) || estimate.tombstones.IsHidden(entry.Key, entry.GetOrigin(), entry.Timestamp) {
 		return true
 	}
 	entryBytes := len(entry.Key) + len(entry.Value)

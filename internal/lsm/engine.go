@@ -98,11 +98,15 @@ type TreeSpec struct {
 	Metadata  []byte
 }
 
-func (spec *TreeSpec) makeChange(kind manifestpb.ChangeKind, gcThreshold hlc.Timestamp) *manifestpb.Change {
-	return &manifestpb.Change{Kind: kind, Checkpoint: &manifestpb.Checkpoint{
+func (spec *TreeSpec) makeChange(kind manifestpb.ChangeKind, gcThreshold, deleteThreshold hlc.Timestamp) *manifestpb.Change {
+	change := &manifestpb.Change{Kind: kind, Checkpoint: &manifestpb.Checkpoint{
 		ShardId: uint64(spec.ShardID), ReplicaId: uint64(spec.ReplicaID), Start: spec.Span.Start, End: spec.Span.End,
 		Metadata: spec.Metadata, GcThreshold: uint64(gcThreshold),
 	}}
+	if deleteThreshold < gcThreshold {
+		change.Checkpoint.DeleteThreshold = (*uint64)(&deleteThreshold)
+	}
+	return change
 }
 
 // Recovered is a shard's last published checkpoint.
@@ -244,6 +248,10 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 		}
 		tombstones = append(tombstones, decoded...)
 	}
+	// A batch may hold dropped tombstones. They would hide the loaded versions that were since rewritten at their origins.
+	tombstones = slices.DeleteFunc(tombstones, func(candidate tombstone.Tombstone) bool {
+		return candidate.Commit <= hlc.Timestamp(record.TombstonesDroppedThrough)
+	})
 	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
 }
 
@@ -288,7 +296,7 @@ func (engine *Engine) CreateTrees(specs []TreeSpec) ([]*Tree, error) {
 	}
 	var staged []stagedVersion
 	for _, spec := range specs {
-		staged = append(staged, engine.stageVersion(nil, spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, 0), nil, nil))
+		staged = append(staged, engine.stageVersion(nil, spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, 0, 0), nil, nil))
 	}
 	if err := engine.commitVersions(staged...); err != nil {
 		return nil, err

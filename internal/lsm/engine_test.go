@@ -268,7 +268,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 
 // Every release must read these directories. A new format gets a new one.
 func TestGoldenDirectoriesOpen(t *testing.T) {
-	for _, name := range []string{"format-1", "format-2", "format-3"} {
+	for _, name := range []string{"format-1", "format-2", "format-3", "format-4"} {
 		t.Run(name, func(t *testing.T) { checkGoldenDirectory(t, filepath.Join("testdata", name)) })
 	}
 }
@@ -287,6 +287,8 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 		shard.Put([]byte("a"), []byte("a@tie"), 10, tombstone.RequestID{ClientID: 1, Sequence: 2, Timestamp: 3})
 		shard.Delete([]byte("b"), 15, tombstone.RequestID{})
 		shard.deleteRange("c", keys[599], 20)
+		shard.loadKeys(7, 25, "b", "c")
+		shard.SetDeleteThreshold(3)
 		shard.publishCheckpoint(5)
 		shard.splitAt("m", 5)
 		shard.compactTables(1)
@@ -305,5 +307,11 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 	left.requireValues(10, expected...)
 	left.requireValues(21, "a@tie", makeValue(keys[599], 10))
 	right.requireValues(21, "x@10")
+	expectedDeleteThreshold := hlc.Timestamp(5)
+	if filepath.Base(golden) >= "format-4" {
+		left.requireValues(25, "a@tie", "b@7", "c@7", makeValue(keys[599], 10))
+		expectedDeleteThreshold = 3
+	}
+	require.Equal(t, expectedDeleteThreshold, right.peekView().deleteThreshold)
 	require.NoError(t, engine.Close())
 }

@@ -38,7 +38,7 @@ func (search *garbageSearch) findGarbage() (merged, clean []liveTable, _ error) 
 	base := search.base
 	search.tables, search.needsMerge = base.listOldTables(), map[*tableFile]bool{}
 	for _, live := range search.tables {
-		search.needsMerge[live.file] = live.garbageBytes > 0 || live.file.GarbageTimestamp <= base.gcThreshold ||
+		search.needsMerge[live.file] = live.garbageBytes > 0 || live.file.GetGarbageTimestamp(base.deleteThreshold) <= base.gcThreshold ||
 			!base.span.ContainsSpan(live.file.Span) || !live.file.HasFilterBlocks() || search.hasHiddenVersion(live)
 	}
 	search.findOverwrites()
@@ -60,7 +60,7 @@ func (search *garbageSearch) hasHiddenVersion(live liveTable) bool {
 		if candidate.Commit > base.gcThreshold {
 			break
 		}
-		if candidate.Commit > live.gcThreshold && tombstone.CoversVersion(candidate.Cutoff, live.file.MinTimestamp) &&
+		if candidate.Commit > live.gcThreshold && tombstone.CoversVersion(candidate.Cutoff, live.file.GetMinOrigin()) &&
 			candidate.Span.Overlaps(live.file.Span) {
 			spans = append(spans, candidate.Span)
 		}
@@ -68,7 +68,7 @@ func (search *garbageSearch) hasHiddenVersion(live liveTable) bool {
 	walker, tombstones := search.openWalker(live.file), base.published.NewCursor(base.gcThreshold)
 	for _, span := range keyspan.Merge(spans) {
 		for entry := walker.seekKey(span.Start); entry != nil && span.EndsAfter(entry.Key); entry = walker.nextEntry() {
-			if tombstones.IsHidden(entry.Key, entry.Timestamp) {
+			if tombstones.IsHidden(entry.Key, entry.GetOrigin(), entry.Timestamp) {
 				return true
 			}
 		}
@@ -91,8 +91,9 @@ func (search *garbageSearch) findOverwrites() {
 		return !slices.ContainsFunc(targets, func(target *tableWalker) bool { return isOpenPair(source, target) })
 	}
 	for _, live := range search.tables {
-		// A put at or below the watermark shadows nothing. Every point delete is looked up, because the merge drops it.
-		source, checkedThrough := search.openWalker(live.file), min(search.base.getErasedThrough(), live.file.GarbageTimestamp.Add(-1))
+		// A put at or below the watermark shadows nothing. Every point delete that the merge drops is looked up.
+		source := search.openWalker(live.file)
+		checkedThrough := min(search.base.getErasedThrough(), live.file.GetGarbageTimestamp(search.base.deleteThreshold).Add(-1))
 		if source.cursor.SkipHidden(keyspan.Span{}, checkedThrough); !isDecided(source) && source.nextEntry() != nil {
 			sources = append(sources, source)
 		}

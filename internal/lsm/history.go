@@ -15,7 +15,7 @@ const historyEntryBytes = 64
 type HistoryQuery struct {
 	Span                 keyspan.Span
 	Start, ReadTimestamp hlc.Timestamp
-	// If OlderThan is not zero, the versions of the key Span.Start at or above it are left out.
+	// If OlderThan is not zero, the versions of the key Span.Start that committed at or above it are left out.
 	OlderThan hlc.Timestamp
 	// A page ends once it has read MaxBytes, which is positive.
 	MaxBytes int
@@ -24,8 +24,11 @@ type HistoryQuery struct {
 // HistoricalVersion is a put. If a read at the query's ReadTimestamp does not return it, exactly one of
 // DeletedTimestamp and OverwrittenTimestamp says since when.
 type HistoricalVersion struct {
-	Key, Value                                        []byte
+	Key, Value []byte
+	// Timestamp is the origin.
 	Timestamp, DeletedTimestamp, OverwrittenTimestamp hlc.Timestamp
+	// LoadedTimestamp is the commit timestamp of a version that was loaded after the query's Start, or zero.
+	LoadedTimestamp hlc.Timestamp
 }
 
 // historyPage is the state of one ScanHistory.
@@ -34,9 +37,8 @@ type historyPage struct {
 	view     *View
 	versions []HistoricalVersion
 	// last is the last entry that was added, without its value.
-	last         table.Entry
-	readBytes    int
-	hidingCommit hlc.Timestamp
+	last      table.Entry
+	readBytes int
 }
 
 // ScanHistory returns the first versions of query, by key and then newest first, and the query for the rest, or nil.
@@ -108,13 +110,17 @@ func (page *historyPage) addEntry(entry *table.Entry) {
 	if entry.IsDelete || entry.Timestamp > page.ReadTimestamp || newer.Timestamp <= page.Start {
 		return
 	}
-	version := HistoricalVersion{Key: newer.Key, Timestamp: entry.Timestamp}
-	commit := page.view.tombstones.FindHidingCommit(entry.Key, entry.Timestamp, min(newer.Timestamp, page.ReadTimestamp), page.hidingCommit)
+	version := HistoricalVersion{Key: newer.Key, Timestamp: entry.GetOrigin()}
+	if entry.IsLoaded() && entry.Timestamp > page.Start {
+		version.LoadedTimestamp = entry.Timestamp
+	}
+	commit := page.view.tombstones.FindHidingCommit(entry.Key, entry.GetOrigin(), entry.Timestamp, min(newer.Timestamp, page.ReadTimestamp))
 	switch {
 	case commit != 0:
-		if page.hidingCommit, version.DeletedTimestamp = commit, commit; commit <= page.Start {
+		if commit <= page.Start {
 			return
 		}
+		version.DeletedTimestamp = commit
 	case newer.Timestamp > page.ReadTimestamp:
 	case newer.IsDelete:
 		version.DeletedTimestamp = newer.Timestamp

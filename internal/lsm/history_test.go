@@ -21,7 +21,10 @@ func (reference *referenceMap) listHistory(query HistoryQuery) (versions []Histo
 		for timestamp := query.ReadTimestamp; timestamp >= query.Start && query.Span.ContainsKey([]byte{key}); timestamp-- {
 			visible := reference.getVisibleVersion(string(key), timestamp)
 			if visible != nil && visible != newer {
-				version := HistoricalVersion{Key: visible.Key, Value: visible.Value, Timestamp: visible.Timestamp}
+				version := HistoricalVersion{Key: visible.Key, Value: visible.Value, Timestamp: visible.GetOrigin()}
+				if visible.IsLoaded() && visible.Timestamp > query.Start {
+					version.LoadedTimestamp = visible.Timestamp
+				}
 				if newer != nil && !reference.isHidden(visible, timestamp+1) {
 					version.OverwrittenTimestamp = timestamp + 1
 				} else if timestamp < query.ReadTimestamp {
@@ -37,7 +40,7 @@ func (reference *referenceMap) listHistory(query HistoryQuery) (versions []Histo
 
 func TestHistoryEqualsTheReadsAtEveryTimestamp(t *testing.T) {
 	continuedKeyCount := 0
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		shard, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		reference, threshold := referenceMap{versions: map[string][]table.Entry{}}, hlc.Timestamp(1)
 		drawTimestamp := func(low, high hlc.Timestamp) hlc.Timestamp { return low + hlc.Timestamp(random.IntN(int(high-low)+1)) }
@@ -53,6 +56,14 @@ func TestHistoryEqualsTheReadsAtEveryTimestamp(t *testing.T) {
 					shard.compactTables()
 				}
 			default:
+				if seed >= 40 && random.IntN(3) == 0 {
+					loaded := table.Entry{Key: []byte(key), Value: fmt.Append(nil, now), Timestamp: now, LoadedOrigin: drawTimestamp(1, now)}
+					if live := reference.getVisibleVersion(key, now); live == nil || live.GetOrigin() < loaded.LoadedOrigin {
+						shard.PutLoaded(loaded.Key, loaded.Value, loaded.LoadedOrigin, now)
+						reference.versions[key] = append(reference.versions[key], loaded)
+						break
+					}
+				}
 				for _, sequence := range random.Perm(1 + random.IntN(2)) { // Two versions tie.
 					entry := table.Entry{Key: []byte(key), Timestamp: now, ID: tombstone.RequestID{Sequence: uint64(sequence)}}
 					if entry.IsDelete = random.IntN(5) == 0; entry.IsDelete {

@@ -14,7 +14,7 @@ const (
 	workPerRow = 2
 )
 
-// RowVisitor receives a row of a scan, and returns false to end the scan. The key and value are valid only during the call.
+// RowVisitor receives a row of a scan with its origin, and returns false to end the scan. The key and value are valid only during the call.
 type RowVisitor = func(key, value []byte, timestamp hlc.Timestamp) bool
 
 // stopReason says why visitRows returned.
@@ -37,10 +37,18 @@ func (rows *visitedRows) addRow(key, value []byte) {
 	rows.rowCount, rows.byteCount, rows.lastKey = rows.rowCount+1, rows.byteCount+len(key)+len(value), key
 }
 
+// rowSelection says which of the keys' newest versions are visited.
+type rowSelection struct {
+	// Those with an origin at or below writtenAfter are omitted.
+	writtenAfter hlc.Timestamp
+	// If includesDeletes is set, a point delete is visited with a nil value.
+	includesDeletes bool
+}
+
 // visitRows visits each row once it has met all versions of its key, and adds it to visited. At a limit, it returns
-// the first key that it has not visited. If includesDeletes is set, a point delete is visited with a nil value.
-func (merger *merger) visitRows(includesDeletes bool, workLimit int, visited *visitedRows, visit RowVisitor) (key []byte, _ stopReason) {
-	var timestamp hlc.Timestamp // That of the key's newest version so far, or zero.
+// the first key that it has not visited.
+func (merger *merger) visitRows(selection rowSelection, workLimit int, visited *visitedRows, visit RowVisitor) (key []byte, _ stopReason) {
+	var origin hlc.Timestamp // That of the key's newest version so far, or zero.
 	var value []byte
 	filter, hasRow, versionCount := &merger.filter, false, 0
 	for {
@@ -48,14 +56,14 @@ func (merger *merger) visitRows(includesDeletes bool, workLimit int, visited *vi
 		if entry == nil || versionCount == 0 || !bytes.Equal(entry.Key, key) {
 			if hasRow && merger.err == nil {
 				filter.ExcessWork = max(0, filter.ExcessWork-workPerRow-len(value)/table.BytesPerWork)
-				if visited.addRow(key, value); !visit(key, value, timestamp) {
+				if visited.addRow(key, value); !visit(key, value, origin) {
 					return nil, stopByVisitor
 				}
 			}
 			if entry == nil {
 				return nil, stopAtEnd
 			}
-			key, timestamp, hasRow, versionCount = entry.Key, 0, false, 0
+			key, origin, hasRow, versionCount = entry.Key, 0, false, 0
 		}
 		if filter.ExcessWork++; filter.ExcessWork > workLimit {
 			return key, stopAtWorkLimit
@@ -64,9 +72,10 @@ func (merger *merger) visitRows(includesDeletes bool, workLimit int, visited *vi
 			return key, stopAtVersionLimit
 		}
 		// Forward, the newest version comes first. In reverse it comes last.
-		if (timestamp == 0 || merger.isReverse) && !entry.IsPlaceholder() {
-			value, timestamp, hasRow = entry.Value, entry.Timestamp, !entry.IsDelete
-			if entry.IsDelete && includesDeletes {
+		if (origin == 0 || merger.isReverse) && !entry.IsPlaceholder() {
+			value, origin = entry.Value, entry.GetOrigin()
+			hasRow = !entry.IsDelete && origin > selection.writtenAfter
+			if entry.IsDelete && selection.includesDeletes {
 				value, hasRow = nil, true
 			}
 		}

@@ -57,6 +57,8 @@ type model struct {
 	log                []logEntry
 	clock, gcThreshold hlc.Timestamp
 	lastID             uint64
+	// loads is nil in a model without loaded versions.
+	loads *modelLoads
 	// The seed selects these, to vary the shapes of keys and tables.
 	keyPrefix                                   []byte
 	maxKeyLength, maxBatchSize, maxPaddingBytes int
@@ -138,7 +140,7 @@ func (model *model) writeEntry() error {
 	model.lastID++
 	timestamp, id := model.clock, tombstone.RequestID{}
 	if model.random.IntN(4) == 0 {
-		timestamp = model.drawTimestamp(max(model.gcThreshold+1, model.clock-5))
+		timestamp = model.drawTimestamp(max(model.gcThreshold+1, model.clock-5, model.loads.getLastCommit()+1))
 		id = tombstone.RequestID{ClientID: 1, Sequence: model.random.Uint64()<<20 | model.lastID, Timestamp: 1}
 	}
 	var entry logEntry
@@ -175,6 +177,8 @@ func (shard *modelShard) applyEntries(entries []logEntry) {
 			case !shard.span.ContainsKey(version.Key):
 			case version.IsDelete:
 				shard.tree.Delete(version.Key, version.Timestamp, version.ID)
+			case version.IsLoaded():
+				shard.tree.PutLoaded(version.Key, version.Value, version.LoadedOrigin, version.Timestamp)
 			default:
 				shard.tree.Put(version.Key, version.Value, version.Timestamp, version.ID)
 			}
@@ -199,6 +203,7 @@ func (model *model) advanceThreshold() error {
 // stepCheckpoint begins or publishes a checkpoint, so that other operations come between the two.
 func (model *model) stepCheckpoint(shard *modelShard) error {
 	if shard.checkpoint == nil {
+		shard.tree.SetDeleteThreshold(model.loads.getDeleteThreshold())
 		shard.checkpoint, shard.checkpointCount = shard.tree.BeginCheckpoint(model.encodeMetadata(), model.gcThreshold, model.clock), len(model.log)
 		return nil
 	}
@@ -238,6 +243,7 @@ func (model *model) splitShard(shard *modelShard) error {
 	child := &modelShard{id: identity.ShardID(model.lastID), span: keyspan.Span{Start: key, End: shard.span.End}, durableCount: len(model.log)}
 	leftSpan := keyspan.Span{Start: shard.span.Start, End: key}
 	shard.checkpoint = nil
+	shard.tree.SetDeleteThreshold(model.loads.getDeleteThreshold())
 	trees, err := shard.tree.Split([]TreeSpec{{shard.id, 1, leftSpan, model.encodeMetadata()}, {child.id, 1, child.span, model.encodeMetadata()}}, model.gcThreshold, model.clock)
 	if err != nil {
 		return err
@@ -383,7 +389,7 @@ func (model *model) checkReads(shard *modelShard) error {
 		}
 		var expected, actual row
 		if version := model.reference.getVisibleVersion(string(key), readTimestamp); version != nil && shard.span.ContainsKey(key) {
-			expected = row{"found", string(version.Value), version.Timestamp}
+			expected = row{"found", string(version.Value), version.GetOrigin()}
 		}
 		value, timestamp, found, err := view.Get(key, readTimestamp)
 		require.NoError(model.t, err)
@@ -432,7 +438,7 @@ func (model *model) checkErasure() {
 		for entry := cursor.Next(); entry != nil; entry = cursor.Next() {
 			if entry.Timestamp <= watermark {
 				visible := model.reference.getVisibleVersion(string(entry.Key), watermark)
-				if visible == nil || visible.CompareVersions(entry) != 0 {
+				if (visible == nil || visible.CompareVersions(entry) != 0) && !model.isKeptByLoad(entry, watermark) {
 					model.t.Fatalf("%s holds %q at %d, which is garbage at the watermark %d", name, entry.Key, entry.Timestamp, watermark)
 				}
 			}
@@ -454,6 +460,9 @@ func (model *model) reclaimFiles() error {
 // runOperation runs a random operation, and returns its name and its error.
 func (model *model) runOperation() (string, error) {
 	shard := model.drawShard()
+	if model.loads != nil {
+		model.stepLoads(shard)
+	}
 	operations := []struct {
 		name   string
 		weight int
@@ -485,6 +494,9 @@ func (model *model) finishRun() {
 	model.engine.LimitSpares(0, 0)
 	for len(model.views) > 0 {
 		model.releaseOldestView()
+	}
+	if model.loads != nil {
+		model.finishLoads()
 	}
 	model.gcThreshold = model.clock
 	for _, shard := range model.shards {

@@ -17,9 +17,9 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	}
 	before, after := view.tombstones.NewCursor(current), view.tombstones.NewCursor(next)
 	var totalBytes, freedBytes float64
-	addSample := func(key []byte, timestamp hlc.Timestamp, byteCount float64) {
+	addSample := func(key []byte, origin, commit hlc.Timestamp, byteCount float64) {
 		if view.span.ContainsKey(key) {
-			if totalBytes += byteCount; after.IsHidden(key, timestamp) && !before.IsHidden(key, timestamp) {
+			if totalBytes += byteCount; after.IsHidden(key, origin, commit) && !before.IsHidden(key, origin, commit) {
 				freedBytes += byteCount
 			}
 		}
@@ -28,14 +28,14 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	for _, live := range view.tables {
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
 		for _, sample := range live.file.Samples {
-			addSample(sample.Key, sample.Timestamp, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
+			addSample(sample.Key, sample.Origin, sample.Timestamp, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
 		}
 	}
 	// Another replica may have flushed the rows that are in this one's buffers.
 	for _, buffer := range view.buffers {
 		deletes.addSource(buffer.getCounts())
 		buffer.sampleEntries(bufferSampleCount, func(entry *table.Entry, weight float64) bool {
-			addSample(entry.Key, entry.Timestamp, weight*float64(len(entry.Key)+len(entry.Value)))
+			addSample(entry.Key, entry.GetOrigin(), entry.Timestamp, weight*float64(len(entry.Key)+len(entry.Value)))
 			return true
 		})
 	}
@@ -75,6 +75,9 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 			inputs, outputBytes, bestFraction = single, liveBytes, fraction
 		}
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
+		if live.gcThreshold > current.deleteThreshold { // Another merge would keep these point deletes again.
+			deletes.deleteCount -= live.file.Deletes.EstimateCount(live.gcThreshold) - live.file.Deletes.EstimateCount(current.deleteThreshold)
+		}
 		totalLiveBytes += liveBytes
 	}
 	mergedBytes := int64(float64(totalLiveBytes) * (1 - deletes.getFraction()))

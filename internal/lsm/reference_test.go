@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,7 +25,8 @@ type referenceMap struct {
 func (reference *referenceMap) isHidden(version *table.Entry, readTimestamp hlc.Timestamp) bool {
 	for index := range reference.tombstones {
 		deletion := &reference.tombstones[index]
-		if version.Timestamp <= deletion.Cutoff && deletion.Commit <= readTimestamp && deletion.Span.ContainsKey(version.Key) {
+		if cmp.Or(version.LoadedOrigin, version.Timestamp) <= deletion.Cutoff && version.Timestamp < deletion.Commit &&
+			deletion.Commit <= readTimestamp && deletion.Span.ContainsKey(version.Key) {
 			return true
 		}
 	}
@@ -36,11 +38,11 @@ func (reference *referenceMap) getVisibleVersion(key string, readTimestamp hlc.T
 	for index := range reference.versions[key] {
 		version := &reference.versions[key][index]
 		if version.Timestamp <= readTimestamp && (newest == nil || version.Timestamp > newest.Timestamp ||
-			(version.Timestamp == newest.Timestamp && version.ID.Sequence > newest.ID.Sequence)) {
+			(version.Timestamp == newest.Timestamp && version.ID.Sequence > newest.ID.Sequence)) && !reference.isHidden(version, readTimestamp) {
 			newest = version
 		}
 	}
-	if newest == nil || newest.IsDelete || reference.isHidden(newest, readTimestamp) {
+	if newest == nil || newest.IsDelete {
 		return nil
 	}
 	return newest
@@ -52,7 +54,7 @@ func (reference *referenceMap) scanRows(span keyspan.Span, readTimestamp hlc.Tim
 			continue
 		}
 		if version := reference.getVisibleVersion(key, readTimestamp); version != nil {
-			rows = append(rows, row{key, string(version.Value), version.Timestamp})
+			rows = append(rows, row{key, string(version.Value), version.GetOrigin()})
 		}
 	}
 	return rows

@@ -15,10 +15,10 @@ import (
 
 // A snapshot is a checkpoint without its garbage: first the tombstones, then the entries. A chunk is
 //
-//	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | payload
+//	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | delete threshold (8) | payload
 const (
-	snapshotVersion  = 1
-	chunkHeaderBytes = 22
+	snapshotVersion  = 2
+	chunkHeaderBytes = 30
 
 	chunkTombstones  = 1 // The payload is a list of tombstones.
 	chunkEntries     = 2 // The payload is a sequence of records.
@@ -49,7 +49,8 @@ func (tree *Tree) OpenSnapshot() *SnapshotReader {
 	}
 	base := view.version
 	return &SnapshotReader{base: base, checkpoint: Checkpoint{
-		metadata: base.record.Metadata, segments: base.record.MetadataSegments, gcThreshold: base.gcThreshold, tombstones: base.published,
+		metadata: base.record.Metadata, segments: base.record.MetadataSegments, tombstones: base.published,
+		gcThreshold: base.gcThreshold, deleteThreshold: base.deleteThreshold,
 	}}
 }
 
@@ -79,7 +80,7 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 		reader.tombstones = listTombstonesAbove(checkpoint.tombstones, checkpoint.gcThreshold)
 		reader.entries = openGarbageFilter(mergeInput{
 			buffers: checkpoint.buffers, tables: base.tables, tombstones: checkpoint.tombstones, span: base.span, timestamp: checkpoint.gcThreshold,
-		}, nil)
+		}, checkpoint.deleteThreshold, nil)
 	}
 	var rawBytes uint64
 	for _, live := range base.tables {
@@ -88,6 +89,7 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkEntries)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.gcThreshold))
+	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.deleteThreshold))
 	if len(reader.tombstones) > 0 {
 		chunk = reader.appendTombstones(chunk, maxBytes)
 		chunk[5] = chunkTombstones
@@ -140,9 +142,10 @@ func (reader *SnapshotReader) Close() {
 
 // SnapshotWriter receives a snapshot. Its methods must not overlap.
 type SnapshotWriter struct {
-	spec       TreeSpec
-	builder    tableBuilder
-	tombstones []tombstone.Tombstone
+	spec            TreeSpec
+	builder         tableBuilder
+	deleteThreshold hlc.Timestamp
+	tombstones      []tombstone.Tombstone
 	// previous is the last entry, without its value.
 	previous   table.Entry
 	sequence   uint64
@@ -181,6 +184,7 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 	threshold := hlc.Timestamp(binary.LittleEndian.Uint64(chunk[14:]))
 	if writer.sequence == 0 {
 		writer.builder.gcThreshold, writer.builder.erasedThrough = threshold, threshold
+		writer.deleteThreshold = hlc.Timestamp(binary.LittleEndian.Uint64(chunk[22:]))
 	}
 	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.builder.gcThreshold || writer.isComplete {
 		return fmt.Errorf("%w: unexpected chunk with sequence %d and GC threshold %d", ErrCorruption, sequence, threshold)
@@ -231,7 +235,7 @@ func (writer *SnapshotWriter) Install() (*Tree, error) {
 		return nil, fmt.Errorf("install a snapshot of shard %d: the last chunk is missing after %d chunks", writer.spec.ShardID, writer.sequence)
 	}
 	engine.retireTree(writer.spec.ShardID)
-	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.builder.gcThreshold)
+	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.builder.gcThreshold, writer.deleteThreshold)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(writer.tombstones)
 	staged := engine.stageVersion(nil, change, writer.tables, buildIndex(writer.tombstones))
 	if err := engine.commitVersions(staged); err != nil {

@@ -26,7 +26,8 @@ type spanSummary struct {
 	ancestorCount uint
 }
 
-// summaryRows holds records, in key order once the summary is published.
+// summaryRows holds records, in key order once the summary is published. Each has the form of a version that
+// was loaded at the summary's timestamp, because no tombstone up to that timestamp hides it.
 type summaryRows struct {
 	records []byte
 	offsets []int32
@@ -37,9 +38,8 @@ type summaryRows struct {
 
 func (rows *summaryRows) GetVersionCount() int { return len(rows.offsets) }
 
-func (rows *summaryRows) GetVersion(position int) ([]byte, hlc.Timestamp) {
-	record := rows.records[rows.offsets[position]:]
-	return table.GetRecordKey(record), table.GetRecordTimestamp(record)
+func (rows *summaryRows) GetVersion(position int) (key []byte, origin, commit hlc.Timestamp) {
+	return table.GetRecordVersion(rows.records[rows.offsets[position]:])
 }
 
 // findKey returns the position of the first row at or above key.

@@ -60,7 +60,7 @@ func (sample *usageSample) addEntry(entry *table.Entry, weight float64) bool {
 	if !sample.span.ContainsKey(entry.Key) {
 		return true
 	}
-	if sample.entryCount += weight; entry.IsDelete || sample.tombstones.IsHidden(entry.Key, entry.Timestamp) {
+	if sample.entryCount += weight; entry.IsDelete || sample.tombstones.IsHidden(entry.Key, entry.GetOrigin(), entry.Timestamp) {
 		return true
 	}
 	entryBytes := len(entry.Key) + len(entry.Value)

@@ -24,6 +24,10 @@ type version struct {
 	record      *manifestpb.Checkpoint
 	span        keyspan.Span
 	gcThreshold hlc.Timestamp
+	// deleteThreshold is at most gcThreshold. See Tree.SetDeleteThreshold.
+	deleteThreshold hlc.Timestamp
+	// minLoadedOrigin is the lowest table.Properties.MinLoadedOrigin of tables.
+	minLoadedOrigin hlc.Timestamp
 	// tables is ordered by age, but a later table may hold earlier timestamps.
 	tables []liveTable
 	// published holds the checkpoint's tombstones, and perhaps some that were dropped.
@@ -65,13 +69,22 @@ func (current *version) listOldTables() []liveTable {
 func (engine *Engine) makeVersion(record *manifestpb.Checkpoint, tables []liveTable, tombstones *tombstone.Index) *version {
 	result := &version{
 		engine: engine, record: record, span: getRecordSpan(record), gcThreshold: hlc.Timestamp(record.GcThreshold), published: tombstones,
+		deleteThreshold: getDeleteThreshold(record), minLoadedOrigin: hlc.MaxTimestamp,
 	}
 	result.referenceCount.Store(1)
 	for _, live := range tables {
 		engine.files.acquireFile(live.file, result.getErasedThrough())
 		result.tables = append(result.tables, result.estimateBytes(live))
+		result.minLoadedOrigin = min(result.minLoadedOrigin, live.file.MinLoadedOrigin)
 	}
 	return result
+}
+
+func getDeleteThreshold(record *manifestpb.Checkpoint) hlc.Timestamp {
+	if record.DeleteThreshold == nil {
+		return hlc.Timestamp(record.GcThreshold)
+	}
+	return hlc.Timestamp(*record.DeleteThreshold)
 }
 
 func getRecordSpan(record *manifestpb.Checkpoint) keyspan.Span {
@@ -85,7 +98,7 @@ func (current *version) estimateBytes(live liveTable) liveTable {
 	for _, sample := range samples {
 		if current.span.ContainsKey(sample.Key) {
 			spanCount++
-			if sample.Timestamp > current.gcThreshold || !cursor.IsHidden(sample.Key, sample.Timestamp) {
+			if sample.Timestamp > current.gcThreshold || !cursor.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
 				liveCount++
 			}
 		}
@@ -120,7 +133,7 @@ func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *mani
 	merged := manifest.MergeChange(previous, change)
 	droppedThrough := max(computeDroppedThrough(merged, tables), hlc.Timestamp(previous.GetTombstonesDroppedThrough()))
 	update.TombstonesDroppedThrough = uint64(droppedThrough)
-	erasedThrough := min(droppedThrough, computeUnshadowedThrough(getRecordSpan(merged), tables))
+	erasedThrough := min(droppedThrough, computeUnshadowedThrough(getRecordSpan(merged), getDeleteThreshold(merged), tables))
 	if getMinTimestamp(tables) > hlc.Timestamp(merged.GcThreshold) {
 		update.ShadowedFrom = 0
 	} else if update.ShadowedFrom != 0 {
@@ -151,9 +164,9 @@ func lowerShadowedFrom(record *manifestpb.Checkpoint, threshold, inputMinTimesta
 }
 
 // computeDroppedThrough returns the highest timestamp, at most the GC threshold, such that no
-// tombstone that committed at or below it covers an entry of tables.
+// tombstone that committed at or below it hides an entry of tables.
 func computeDroppedThrough(record *manifestpb.Checkpoint, tables []liveTable) hlc.Timestamp {
-	// A tombstone covers nothing in a table if it was applied when the table was written, or if it
+	// A tombstone hides nothing in a table if it was applied when the table was written, or if it
 	// committed at or below the table's oldest entry.
 	appliedThrough := hlc.MaxTimestamp
 	for _, live := range tables {
@@ -169,11 +182,11 @@ func computeDroppedThrough(record *manifestpb.Checkpoint, tables []liveTable) hl
 }
 
 // computeUnshadowedThrough returns a timestamp at which the files of tables hold no shadowed
-// version, no point delete, and nothing outside span, of which this tree knows nothing.
-func computeUnshadowedThrough(span keyspan.Span, tables []liveTable) hlc.Timestamp {
+// version, no point delete at or below deleteThreshold, and nothing outside span, of which this tree knows nothing.
+func computeUnshadowedThrough(span keyspan.Span, deleteThreshold hlc.Timestamp, tables []liveTable) hlc.Timestamp {
 	firstGarbage := hlc.MaxTimestamp
 	for index, live := range tables {
-		firstGarbage = min(firstGarbage, live.file.GarbageTimestamp)
+		firstGarbage = min(firstGarbage, live.file.GetGarbageTimestamp(deleteThreshold))
 		if !span.ContainsSpan(live.file.Span) {
 			firstGarbage = min(firstGarbage, live.file.MinTimestamp)
 		}

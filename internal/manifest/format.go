@@ -198,7 +198,7 @@ func MergeChange(previous *manifestpb.Checkpoint, change *manifestpb.Change) *ma
 	}
 	return &manifestpb.Checkpoint{
 		ShardId: base.ShardId, ReplicaId: base.ReplicaId, Start: base.Start, End: base.End,
-		Metadata: base.Metadata, MetadataSegments: base.MetadataSegments, GcThreshold: base.GcThreshold,
+		Metadata: base.Metadata, MetadataSegments: base.MetadataSegments, GcThreshold: base.GcThreshold, DeleteThreshold: base.DeleteThreshold,
 		Tables: update.Tables, ErasedThrough: update.ErasedThrough, ShadowedFrom: update.ShadowedFrom,
 		TombstonesDroppedThrough: update.TombstonesDroppedThrough,
 		TombstoneBatches: slices.DeleteFunc(slices.Concat(batches, update.TombstoneBatches), func(batch *manifestpb.TombstoneBatch) bool {

@@ -37,9 +37,8 @@ func (table *Table) evictScanNodes() {
 func (current *block) GetVersionCount() int { return current.getCount() }
 
 // GetVersion implements tombstone.VersionList.
-func (current *block) GetVersion(position int) ([]byte, hlc.Timestamp) {
-	record := current.getRecord(position)
-	return GetRecordKey(record), GetRecordTimestamp(record)
+func (current *block) GetVersion(position int) (key []byte, origin, commit hlc.Timestamp) {
+	return GetRecordVersion(current.getRecord(position))
 }
 
 // SetFilter applies filter to a cursor that was just opened in ModeForward or ModeReverse.
@@ -47,7 +46,7 @@ func (cursor *Cursor) SetFilter(filter *ScanFilter) { cursor.filter = filter }
 
 // EnableVectors makes a filtered cursor omit every hidden version after its last entry.
 func (cursor *Cursor) EnableVectors() {
-	cursor.usesVectors = cursor.filter.MayHide(cursor.table.MinTimestamp)
+	cursor.usesVectors = cursor.filter.MayHide(cursor.table.GetMinOrigin())
 	if cursor.usesVectors && cursor.leaf.low < cursor.leaf.high {
 		cursor.updateLeafVector()
 	}
@@ -201,7 +200,7 @@ func (cursor *Cursor) skipCoveredChild(parent *block, index int) bool {
 			firstKey = cursor.path[depth].getKey(takenIndex - 1)
 		}
 	}
-	lastKey, maxTimestamp := parent.GetVersion(index)
+	lastKey, _, maxTimestamp := parent.GetVersion(index)
 	interval, isEmpty := cursor.filter.FindCoveredInterval(firstKey, lastKey, maxTimestamp)
 	if isEmpty {
 		cursor.recordInterval(interval)

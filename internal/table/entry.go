@@ -19,11 +19,25 @@ var ErrUnreadable = errors.New("unreadable")
 // Entry is one version of a key.
 type Entry struct {
 	Key, Value []byte
-	Timestamp  hlc.Timestamp
+	// Timestamp is the commit timestamp. It orders the versions of a key, and reads compare with it.
+	Timestamp hlc.Timestamp
+	// LoadedOrigin is zero except in a loaded version, which is a put. It is at most Timestamp.
+	LoadedOrigin hlc.Timestamp
 	// ID orders the versions of a key that share a timestamp. Only cross-shard versions, and those with a source, have one.
 	ID tombstone.RequestID
 	// IsDelete marks a point delete, which has no value.
 	IsDelete bool
+}
+
+// IsLoaded reports whether the entry is a loaded version.
+func (entry *Entry) IsLoaded() bool { return entry.LoadedOrigin != 0 }
+
+// GetOrigin returns the timestamp that reads return, and that cutoffs compare with.
+func (entry *Entry) GetOrigin() hlc.Timestamp {
+	if entry.IsLoaded() {
+		return entry.LoadedOrigin
+	}
+	return entry.Timestamp
 }
 
 // HasID reports whether the entry has a request ID.

@@ -17,16 +17,32 @@ type Properties struct {
 	// Span is the narrowest span that holds every key.
 	Span                       keyspan.Span
 	MinTimestamp, MaxTimestamp hlc.Timestamp
-	// GarbageTimestamp is the lowest timestamp of a point delete or of a version that shadows
-	// another in this table, or hlc.MaxTimestamp if there is none.
-	GarbageTimestamp hlc.Timestamp
-	EntryCount       uint64
+	// MinLoadedOrigin is the lowest origin of a loaded version, or hlc.MaxTimestamp if there is none.
+	MinLoadedOrigin hlc.Timestamp
+	// ShadowingTimestamp is the lowest timestamp of a version that shadows another in this table, or hlc.MaxTimestamp if
+	// there is none. A loaded version shadows no point delete. Before format version 4, every point delete counts too.
+	ShadowingTimestamp hlc.Timestamp
+	EntryCount         uint64
 	// RawBytes is the length of all keys and values.
 	RawBytes uint64
 	// Deletes is empty in format version 1.
 	Deletes DeleteSummary
 	// Samples are entries at equal distances in raw bytes, in order, starting with the first.
 	Samples []Sample
+}
+
+// GetMinOrigin returns the lowest origin of any version.
+func (properties *Properties) GetMinOrigin() hlc.Timestamp {
+	return min(properties.MinTimestamp, properties.MinLoadedOrigin)
+}
+
+// GetGarbageTimestamp returns the lowest GC threshold at which the table, by itself, has a shadowed version or a point
+// delete at or below deleteThreshold. It is hlc.MaxTimestamp if there is none.
+func (properties *Properties) GetGarbageTimestamp(deleteThreshold hlc.Timestamp) hlc.Timestamp {
+	if deletes := &properties.Deletes; deletes.Count > 0 && deletes.MinTimestamp <= deleteThreshold {
+		return min(properties.ShadowingTimestamp, deletes.MinTimestamp)
+	}
+	return properties.ShadowingTimestamp
 }
 
 // DeleteSummary describes a set of point deletes.
@@ -54,8 +70,16 @@ func (summary *DeleteSummary) EstimateCount(timestamp hlc.Timestamp) float64 {
 
 // Sample identifies one entry of a table.
 type Sample struct {
-	Key       []byte
-	Timestamp hlc.Timestamp
+	Key               []byte
+	Origin, Timestamp hlc.Timestamp
+}
+
+func (sample *Sample) appendRecord(destination []byte) []byte {
+	entry := Entry{Key: sample.Key, Timestamp: sample.Timestamp}
+	if sample.Origin != sample.Timestamp {
+		entry.LoadedOrigin = sample.Origin
+	}
+	return entry.AppendRecord(destination)
 }
 
 // propertyCollector computes the Properties, except Span, of a sorted sequence of entries.
@@ -63,6 +87,7 @@ type propertyCollector struct {
 	Properties
 	lastKey          []byte
 	lastTimestamp    hlc.Timestamp
+	isLastLoaded     bool
 	sampleStride     uint64
 	nextSampleOffset uint64
 }
@@ -72,22 +97,25 @@ func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
 	order := bytes.Compare(collector.lastKey, entry.Key)
 	if collector.EntryCount == 0 {
 		order = -1
-		collector.MinTimestamp, collector.GarbageTimestamp = hlc.MaxTimestamp, hlc.MaxTimestamp
+		collector.MinTimestamp, collector.MinLoadedOrigin, collector.ShadowingTimestamp = hlc.MaxTimestamp, hlc.MaxTimestamp, hlc.MaxTimestamp
 		collector.sampleStride = minSampleStride
 	}
 	switch {
 	case order < 0:
 		collector.lastKey = append(collector.lastKey[:0], entry.Key...)
 	case order == 0 && entry.Timestamp <= collector.lastTimestamp:
-		collector.GarbageTimestamp = min(collector.GarbageTimestamp, collector.lastTimestamp)
+		if !collector.isLastLoaded || !entry.IsDelete {
+			collector.ShadowingTimestamp = min(collector.ShadowingTimestamp, collector.lastTimestamp)
+		}
 	default:
 		panic("table entries are out of order")
 	}
 	if entry.IsDelete {
 		collector.Deletes.AddDelete(entry.Timestamp)
-		collector.GarbageTimestamp = min(collector.GarbageTimestamp, entry.Timestamp)
+	} else if entry.IsLoaded() {
+		collector.MinLoadedOrigin = min(collector.MinLoadedOrigin, entry.LoadedOrigin)
 	}
-	collector.lastTimestamp = entry.Timestamp
+	collector.lastTimestamp, collector.isLastLoaded = entry.Timestamp, entry.IsLoaded()
 	collector.MinTimestamp = min(collector.MinTimestamp, entry.Timestamp)
 	collector.MaxTimestamp = max(collector.MaxTimestamp, entry.Timestamp)
 	collector.EntryCount++
@@ -107,7 +135,7 @@ func (collector *propertyCollector) addSample(entry *Entry) {
 		collector.Samples = collector.Samples[:maxSampleCount/2]
 		collector.sampleStride = collector.RawBytes / (maxSampleCount / 2)
 	}
-	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.Timestamp})
+	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.GetOrigin(), entry.Timestamp})
 	// Long keys are sampled less often, so that samples stay a small part of the table.
 	collector.nextSampleOffset = collector.RawBytes + max(collector.sampleStride, 16*uint64(len(entry.Key)))
 }

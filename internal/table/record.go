@@ -9,13 +9,15 @@ import (
 
 // A record is a self-contained entry, as write buffers, blocks and snapshots hold it:
 //
-//	timestamp (8) | key length (2) | flags (2) | value length (4) | key | value | request ID (24, optional)
+//	timestamp (8) | key length (2) | flags (2) | value length (4) | key | value | origin (8, optional) | request ID (24, optional)
 const (
 	recordHeaderBytes = 16
+	originBytes       = 8
 	requestIDBytes    = 24
 
 	flagDelete = 1 << 0
 	flagID     = 1 << 1
+	flagOrigin = 1 << 2
 
 	// MaxKeyBytes is the longest key that the formats can hold.
 	MaxKeyBytes = 1<<16 - 1
@@ -28,12 +30,18 @@ func (entry *Entry) getFlags() (flags byte) {
 	if entry.HasID() {
 		flags |= flagID
 	}
+	if entry.IsLoaded() {
+		flags |= flagOrigin
+	}
 	return flags
 }
 
 // GetRecordSize returns the number of bytes that AppendRecord appends.
 func (entry *Entry) GetRecordSize() int {
 	size := recordHeaderBytes + len(entry.Key) + len(entry.Value)
+	if entry.IsLoaded() {
+		size += originBytes
+	}
 	if entry.HasID() {
 		size += requestIDBytes
 	}
@@ -44,6 +52,9 @@ func (entry *Entry) GetRecordSize() int {
 func (entry *Entry) AppendRecord(destination []byte) []byte {
 	destination = appendRecordHeader(destination, entry.Timestamp, len(entry.Key), entry.getFlags(), len(entry.Value))
 	destination = append(append(destination, entry.Key...), entry.Value...)
+	if entry.IsLoaded() {
+		destination = binary.LittleEndian.AppendUint64(destination, uint64(entry.LoadedOrigin))
+	}
 	if entry.HasID() {
 		destination = appendRequestID(destination, entry.ID)
 	}
@@ -62,9 +73,7 @@ func getRecordSize(data []byte) int {
 	}
 	header := binary.LittleEndian.Uint64(data[8:])
 	size := recordHeaderBytes + int(uint16(header)) + int(header>>32)
-	if header>>16&flagID != 0 {
-		size += requestIDBytes
-	}
+	size += int(header>>16&flagOrigin)*(originBytes/flagOrigin) + int(header>>16&flagID)*(requestIDBytes/flagID)
 	if size > len(data) {
 		return 0
 	}
@@ -83,9 +92,14 @@ func (entry *Entry) DecodeRecord(data []byte) int {
 	valueEnd := keyEnd + int(header>>32)
 	entry.Timestamp = GetRecordTimestamp(data)
 	entry.Key, entry.Value = data[recordHeaderBytes:keyEnd:keyEnd], data[keyEnd:valueEnd:valueEnd]
-	entry.IsDelete, entry.ID = header>>16&flagDelete != 0, tombstone.RequestID{}
+	entry.IsDelete, entry.LoadedOrigin, entry.ID = header>>16&flagDelete != 0, 0, tombstone.RequestID{}
 	if size > valueEnd {
-		entry.ID = decodeRequestID(data[valueEnd:])
+		if header>>16&flagOrigin != 0 {
+			entry.LoadedOrigin = hlc.Timestamp(binary.LittleEndian.Uint64(data[valueEnd:]))
+		}
+		if header>>16&flagID != 0 {
+			entry.ID = decodeRequestID(data[size-requestIDBytes:])
+		}
 	}
 	return size
 }
@@ -93,6 +107,16 @@ func (entry *Entry) DecodeRecord(data []byte) int {
 // GetRecordTimestamp returns the timestamp of the valid record at the start of data.
 func GetRecordTimestamp(data []byte) hlc.Timestamp {
 	return hlc.Timestamp(binary.LittleEndian.Uint64(data))
+}
+
+// GetRecordVersion returns the key, the origin and the commit timestamp of the valid record at the start of data.
+func GetRecordVersion(data []byte) (key []byte, origin, commit hlc.Timestamp) {
+	key, commit = GetRecordKey(data), GetRecordTimestamp(data)
+	header := binary.LittleEndian.Uint64(data[8:])
+	if header>>16&flagOrigin == 0 {
+		return key, commit, commit
+	}
+	return key, hlc.Timestamp(binary.LittleEndian.Uint64(data[recordHeaderBytes+len(key)+int(header>>32):])), commit
 }
 
 // GetRecordKey returns the key of the valid record at the start of data.

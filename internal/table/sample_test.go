@@ -19,9 +19,11 @@ func openAsVersion2(t *testing.T, fileSystem *memfs.FS) (*Table, *memfs.FS) {
 	fileSystem = fileSystem.Clone()
 	contents := fileSystem.ReadFile(testPath)
 	offset := len(contents) - footerBytes
-	footer := binary.LittleEndian.AppendUint32(contents[offset:len(contents)-8:len(contents)-8], 2)
+	fieldsEnd := offset + version2FooterBytes - footerTrailerBytes
+	footer := binary.LittleEndian.AppendUint32(append(contents[offset:fieldsEnd:fieldsEnd], footerMagic...), 2)
 	file, err := fileSystem.Open(testPath)
 	require.NoError(t, err)
+	require.NoError(t, file.Truncate(int64(offset)))
 	_, err = file.WriteAt(binary.LittleEndian.AppendUint32(footer, crc32.Checksum(footer, checksumTable)), int64(offset))
 	require.NoError(t, err)
 	table, err := NewStore(Options{FS: fileSystem, Directory: "/", BlockCacheBytes: 1 << 20, MaxOpenFiles: 2}).OpenTable(1)

@@ -57,9 +57,9 @@ func (filter *ScanFilter) UpdateVector(previous *tombstone.DeletionVector, versi
 	return vector
 }
 
-// MayHide is false if the scan meets no hidden version in a source whose lowest timestamp is minTimestamp.
-func (filter *ScanFilter) MayHide(minTimestamp hlc.Timestamp) bool {
-	return filter.Tombstones != nil && tombstone.CoversVersion(filter.MaxCutoff, minTimestamp)
+// MayHide is false if the scan meets no hidden version in a source whose lowest origin is minOrigin.
+func (filter *ScanFilter) MayHide(minOrigin hlc.Timestamp) bool {
+	return filter.Tombstones != nil && tombstone.CoversVersion(filter.MaxCutoff, minOrigin)
 }
 
 // FindEmptyInterval returns the widest interval around ReadTimestamp for versions, whose deletion vector is hiddenFrom.
@@ -68,7 +68,7 @@ func (filter *ScanFilter) FindEmptyInterval(versions tombstone.VersionList, hidd
 	for position := range versions.GetVersionCount() {
 		if hiddenFrom != nil && tombstone.IsHiddenAt(hiddenFrom[position], filter.ReadTimestamp) {
 			interval.From = max(interval.From, hiddenFrom[position])
-		} else if _, timestamp := versions.GetVersion(position); timestamp > filter.ReadTimestamp {
+		} else if _, _, timestamp := versions.GetVersion(position); timestamp > filter.ReadTimestamp {
 			interval.Until = min(interval.Until, timestamp)
 		} else {
 			return EmptyInterval{}, false

@@ -228,7 +228,7 @@ func (writer *Writer) writeEnd() {
 	end := writer.storeIndex()
 	var samples []byte
 	for _, sample := range writer.collector.Samples {
-		samples = (&Entry{Key: sample.Key, Timestamp: sample.Timestamp}).AppendRecord(samples)
+		samples = sample.appendRecord(samples)
 	}
 	end.filters, end.samples = writer.storeBlock(writer.filterRecords), writer.storeBlock(samples)
 	writer.pending = end.appendTo(writer.pending, writer.number, writer.id, &writer.collector.Properties)

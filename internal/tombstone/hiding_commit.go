@@ -3,25 +3,16 @@ package tombstone
 import "github.com/wilvane/tidemark/internal/hlc"
 
 // FindHidingCommit returns the lowest read timestamp at which the rule hides a version of key, or zero if that is
-// above readTimestamp. It searches the index three times if the result is hint, and otherwise up to 67 times.
-func (index *Index) FindHidingCommit(key []byte, version, readTimestamp, hint hlc.Timestamp) hlc.Timestamp {
-	isHidden := func(timestamp hlc.Timestamp) bool {
-		cursor := index.NewCursor(timestamp)
-		return cursor.IsHidden(key, version)
-	}
-	if !isHidden(readTimestamp) {
-		return 0
-	}
-	if isHidden(hint) && !isHidden(hint-1) {
-		return hint
-	}
-	visible, hidden := version, readTimestamp
-	for hidden-visible > 1 {
-		if middle := visible + (hidden-visible)/2; isHidden(middle) {
-			hidden = middle
-		} else {
-			visible = middle
+// above readTimestamp.
+func (index *Index) FindHidingCommit(key []byte, origin, commit, readTimestamp hlc.Timestamp) hlc.Timestamp {
+	lowest := hlc.MaxTimestamp
+	for _, level := range index.getLevels() {
+		if level != nil && level.records[0].commit <= readTimestamp && CoversVersion(level.tree.maxCutoff, origin) {
+			lowest = min(lowest, level.tree.findHidingCommit(level.findLeaf(key, 0, level.getLeafCount()), origin, commit))
 		}
 	}
-	return hidden
+	if lowest == hlc.MaxTimestamp || lowest > readTimestamp {
+		return 0
+	}
+	return lowest
 }

@@ -204,13 +204,13 @@ func TestLargeIndexMatchesTheRuleInLinearMemory(t *testing.T) {
 				key := makeRowKey(row)
 				expected := findCutoffLinear(tombstones, key, readTimestamp)
 				require.Equal(t, expected, cursor.Seek(key), "%s: row %d at %d", shape, row, readTimestamp)
-				require.True(t, cursor.IsHidden(key, expected))
-				require.False(t, cursor.IsHidden(key, expected+1))
-				require.Equal(t, expected != 0, unpositioned.IsHidden(key, max(expected, 1)))
-				require.False(t, unpositioned.IsHidden(key, expected+1))
+				require.True(t, cursor.IsCovered(key, expected))
+				require.False(t, cursor.IsCovered(key, expected+1))
+				require.Equal(t, expected != 0, unpositioned.IsCovered(key, max(expected, 1)))
+				require.False(t, unpositioned.IsCovered(key, expected+1))
 				restricted := index.NewCursor(readTimestamp)
 				restricted.Restrict(keyspan.Span{Start: makeRowKey(max(0, row-random.IntN(2000))), End: makeRowKey(row + 1)}, expected+hlc.Timestamp(random.IntN(2*count)))
-				require.True(t, restricted.IsHidden(key, expected))
+				require.True(t, restricted.IsCovered(key, expected))
 			}
 		}
 	}

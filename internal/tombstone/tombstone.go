@@ -1,7 +1,9 @@
 // Package tombstone defines the visibility rule of range deletes and the index that evaluates it.
 //
 // A version is hidden from a read at R if and only if some tombstone has its key in Span,
-// version timestamp <= Cutoff and Commit <= R.
+// version origin <= Cutoff and version commit < Commit <= R.
+//
+// Only a loaded version has an origin below its commit timestamp. For any other, the first inequality implies the second.
 package tombstone
 
 import (

@@ -208,13 +208,15 @@ type Checkpoint struct {
 	GcThreshold uint64 `protobuf:"fixed64,6,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
 	// No table holds a version that is hidden or shadowed at this timestamp.
 	ErasedThrough uint64 `protobuf:"fixed64,7,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
-	// No table holds a version that a tombstone with a commit at or below this timestamp covers.
+	// No table holds a version that a tombstone with a commit at or below this timestamp hides.
 	TombstonesDroppedThrough uint64 `protobuf:"fixed64,8,opt,name=tombstones_dropped_through,json=tombstonesDroppedThrough,proto3" json:"tombstones_dropped_through,omitempty"`
 	// Oldest first.
 	Tables           []*Table          `protobuf:"bytes,9,rep,name=tables,proto3" json:"tables,omitempty"`
 	TombstoneBatches []*TombstoneBatch `protobuf:"bytes,10,rep,name=tombstone_batches,json=tombstoneBatches,proto3" json:"tombstone_batches,omitempty"`
 	// If not zero, a version at or above this timestamp was dropped, and one that it shadowed may remain.
 	ShadowedFrom uint64 `protobuf:"fixed64,11,opt,name=shadowed_from,json=shadowedFrom,proto3" json:"shadowed_from,omitempty"`
+	// Point deletes above this timestamp are kept for loads. It is set only if it is below gc_threshold.
+	DeleteThreshold *uint64 `protobuf:"fixed64,12,opt,name=delete_threshold,json=deleteThreshold,proto3,oneof" json:"delete_threshold,omitempty"`
 	// Further state of the state machine.
 	MetadataSegments []*MetadataSegment `protobuf:"bytes,20,rep,name=metadata_segments,json=metadataSegments,proto3" json:"metadata_segments,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -324,6 +326,13 @@ func (x *Checkpoint) GetTombstoneBatches() []*TombstoneBatch {
 func (x *Checkpoint) GetShadowedFrom() uint64 {
 	if x != nil {
 		return x.ShadowedFrom
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetDeleteThreshold() uint64 {
+	if x != nil && x.DeleteThreshold != nil {
+		return *x.DeleteThreshold
 	}
 	return 0
 }
@@ -535,7 +544,7 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tidemark.manifest.ChangeKindR\x04kind\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1d.tidemark.manifest.CheckpointR\n" +
-	"checkpoint\"\x8a\x04\n" +
+	"checkpoint\"\xcf\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -550,8 +559,10 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x06tables\x18\t \x03(\v2\x18.tidemark.manifest.TableR\x06tables\x12N\n" +
 	"\x11tombstone_batches\x18\n" +
 	" \x03(\v2!.tidemark.manifest.TombstoneBatchR\x10tombstoneBatches\x12#\n" +
-	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\x12O\n" +
-	"\x11metadata_segments\x18\x14 \x03(\v2\".tidemark.manifest.MetadataSegmentR\x10metadataSegments\"=\n" +
+	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\x12.\n" +
+	"\x10delete_threshold\x18\f \x01(\x06H\x00R\x0fdeleteThreshold\x88\x01\x01\x12O\n" +
+	"\x11metadata_segments\x18\x14 \x03(\v2\".tidemark.manifest.MetadataSegmentR\x10metadataSegmentsB\x13\n" +
+	"\x11_delete_threshold\"=\n" +
 	"\x0fMetadataSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"R\n" +
@@ -616,6 +627,7 @@ func file_internal_manifest_manifestpb_manifest_proto_init() {
 	if File_internal_manifest_manifestpb_manifest_proto != nil {
 		return
 	}
+	file_internal_manifest_manifestpb_manifest_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -167,6 +167,12 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.DeleteThreshold != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.DeleteThreshold))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.ShadowedFrom != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShadowedFrom))
@@ -486,6 +492,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 		}
 	}
 	if m.ShadowedFrom != 0 {
+		n += 9
+	}
+	if m.DeleteThreshold != nil {
 		n += 9
 	}
 	if len(m.MetadataSegments) > 0 {
@@ -1054,6 +1063,17 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShadowedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteThreshold", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DeleteThreshold = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MetadataSegments", wireType)
@@ -1916,6 +1936,17 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ShadowedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteThreshold", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DeleteThreshold = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MetadataSegments", wireType)
