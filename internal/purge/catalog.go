@@ -97,11 +97,17 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 
 // FindByID returns the purge with a well-formed ID, or nil if the directory has no such receipt.
 func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge, error) {
+	purge, err := catalog.readReceipt(ctx, purgeID)
+	if purge == nil {
+		return nil, err
+	}
+	return purge, catalog.addUndoneStates(ctx, []*pb.Purge{purge})
+}
+
+// readReceipt is FindByID without the state PURGE_STATE_UNDONE.
+func (catalog *Catalog) readReceipt(ctx context.Context, purgeID string) (*pb.Purge, error) {
 	for purge, err := range catalog.scanReceipts(ctx, makePrefixSpan(receiptPrefix+purgeID+"/"), 0) {
-		if err != nil {
-			return nil, err
-		}
-		return purge, catalog.addUndoneStates(ctx, []*pb.Purge{purge})
+		return purge, err
 	}
 	return nil, nil
 }

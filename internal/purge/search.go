@@ -55,7 +55,7 @@ func (catalog *Catalog) findByIDs(ctx context.Context, purgeIDs []string) ([]*pb
 	var group errgroup.Group
 	for index, purgeID := range purgeIDs {
 		group.Go(func() (err error) {
-			purges[index], err = catalog.FindByID(ctx, purgeID)
+			purges[index], err = catalog.readReceipt(ctx, purgeID)
 			return err
 		})
 	}

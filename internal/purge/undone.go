@@ -3,9 +3,11 @@ package purge
 import (
 	"context"
 	"slices"
+	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -117,24 +119,21 @@ func (service *Service) readUndoneReceipt(purgeID string, done func(*shardpb.Rec
 	})
 }
 
-// addUndoneStates sets the state of those purges that are undone.
+// addUndoneStates sets the state of those purges that are undone. They are in descending order of their IDs.
 func (catalog *Catalog) addUndoneStates(ctx context.Context, purges []*pb.Purge) error {
-	for batch := range slices.Chunk(purges, pb.MaxMultiGetKeyCount) {
-		request, purgesByKey := new(pb.MultiGetRequest), map[string]*pb.Purge{}
-		for _, purge := range batch {
-			request.Keys, purgesByKey[undonePrefix+purge.Id] = append(request.Keys, []byte(undonePrefix+purge.Id)), purge
-		}
-		response, err := catalog.ServeDirectory(ctx, &pb.Request{MultiGet: request})
+	if len(purges) == 0 {
+		return nil
+	}
+	ids := keyspan.Span{Start: []byte(purges[len(purges)-1].Id), End: keyspan.GetSuccessor([]byte(purges[0].Id))}
+	for mark, err := range catalog.scanRows(ctx, addPrefix(undonePrefix, ids), false, 0) {
 		if err != nil {
 			return err
 		}
-		var page pb.ScanResponse
-		err = page.UnmarshalVT(response.Scan.EncodedRows)
-		if err != nil {
-			return err
-		}
-		for _, mark := range page.Rows {
-			purgesByKey[string(mark.Key)].State = pb.PurgeState_PURGE_STATE_UNDONE
+		index, isFound := slices.BinarySearchFunc(purges, string(mark.Key[len(undonePrefix):]), func(purge *pb.Purge, id string) int {
+			return strings.Compare(id, purge.Id)
+		})
+		if isFound {
+			purges[index].State = pb.PurgeState_PURGE_STATE_UNDONE
 		}
 	}
 	return nil
