@@ -15,6 +15,8 @@ import (
 type MultiGetOptions struct {
 	// Timestamp makes the read repeatable. If it is zero, the read sees every write acknowledged earlier.
 	Timestamp Timestamp
+	// Strict is as in ScanOptions.
+	Strict bool
 }
 
 // MultiGet reads 1 to 1,000 keys on any shards, at one timestamp, and returns a result for each, in the order of keys.
@@ -24,7 +26,7 @@ func (client *Client) MultiGet(ctx context.Context, keys [][]byte, options Multi
 	if len(keys) > 0 {
 		span.Start = keys[0]
 	}
-	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, ReadTimestamp: uint64(options.Timestamp)}}
+	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, ReadTimestamp: uint64(options.Timestamp), Strict: options.Strict}}
 	response, err := client.fetchResponse(ctx, request, span)
 	if err != nil {
 		return nil, err

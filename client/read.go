@@ -43,6 +43,9 @@ type ScanOptions struct {
 	Reverse bool
 	// KeysOnly returns rows with empty values. No value leaves its replica.
 	KeysOnly bool
+	// Strict makes a latest scan of several shards return the rows of one instant during the call. It costs another round trip,
+	// and fails at the timeout if the span keeps changing. It has no effect with a Timestamp.
+	Strict bool
 	// BorrowsRows makes ScanPageAsync pass rows that are valid only until its callback returns,
 	// which saves a copy and the garbage of each page. The blocking forms ignore it.
 	BorrowsRows bool
@@ -110,6 +113,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		Limit:         uint32(min(options.Limit, math.MaxInt32)),
 		Reverse:       options.Reverse,
 		KeysOnly:      options.KeysOnly,
+		Strict:        options.Strict,
 	}
 	call, err := client.newCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End})
 	if err != nil {

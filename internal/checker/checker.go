@@ -74,6 +74,8 @@ func Check(history History) Report {
 		checker.AddRead(&history.Reads[index])
 	}
 	checker.checkObservedOrder(history)
+	checker.checkAfterTimestamps(history)
+	checker.checkStrictReads(history)
 	withLoadedRows := history
 	withLoadedRows.Writes = slices.Concat(history.Writes, convertLoadsToPuts(history.Loads))
 	checker.checkSeals(withLoadedRows)

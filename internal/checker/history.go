@@ -70,6 +70,8 @@ type Write struct {
 	Cutoff  uint64
 	Outcome Outcome
 	Commit  uint64
+	// AfterTimestamp is the after_timestamp that was sent, or zero. Only Check uses it.
+	AfterTimestamp uint64
 	// SealsSpans marks a purge with a seal, and IsRefusedBySeal a write that failed as sealed. Only Check uses them.
 	SealsSpans, IsRefusedBySeal bool
 	// HasFence is that of a SealChange, for a purge with a seal.
@@ -96,6 +98,8 @@ type Read struct {
 	Limit int
 	// IsLatest means that the caller gave no timestamp.
 	IsLatest bool
+	// IsStrict marks a latest read that must respect the order of all writes of Span. Only Check uses it.
+	IsStrict bool
 	// Timestamp is the timestamp that was sent or, for a latest read, the one returned.
 	Timestamp uint64
 	// Replica is the node that was asked, or zero. It appears only in messages.

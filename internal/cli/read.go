@@ -24,6 +24,7 @@ func init() {
 type readFlags struct {
 	timestamp     timestampFlag
 	replicaNodeID uint32
+	isStrict      bool
 }
 
 func (flags *readFlags) addTo(command *cobra.Command) {
@@ -31,9 +32,14 @@ func (flags *readFlags) addTo(command *cobra.Command) {
 	command.Flags().Uint32Var(&flags.replicaNodeID, "replica", 0, "read from the replica on the node with this `ID`")
 }
 
+func (flags *readFlags) addStrictFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&flags.isStrict, "strict", false, "read the rows of one instant, even across shards; fails if they keep changing")
+	command.MarkFlagsMutuallyExclusive("strict", "at")
+}
+
 func (flags *readFlags) readKeys(ctx context.Context, cluster *client.Client, keys [][]byte) ([]client.GetResult, error) {
 	if len(keys) > 1 {
-		return cluster.MultiGet(ctx, keys, client.MultiGetOptions{Timestamp: client.Timestamp(flags.timestamp)})
+		return cluster.MultiGet(ctx, keys, client.MultiGetOptions{Timestamp: client.Timestamp(flags.timestamp), Strict: flags.isStrict})
 	}
 	options := client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID}
 	result, err := cluster.Get(ctx, keys[0], options)
@@ -82,6 +88,7 @@ func newGetCommand(app *app) *cobra.Command {
 	}
 	key.addTo(command)
 	read.addTo(command)
+	read.addStrictFlag(command)
 	return command
 }
 
@@ -109,7 +116,7 @@ func newScanCommand(app *app) *cobra.Command {
 			}
 			// The live heap is one page of rows. At the default setting, collecting it takes half of the time.
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
-			options.Timestamp, options.ReplicaNodeID = client.Timestamp(read.timestamp), read.replicaNodeID
+			options.Timestamp, options.ReplicaNodeID, options.Strict = client.Timestamp(read.timestamp), read.replicaNodeID, read.isStrict
 			scanner, printer := cluster.Scan(command.Context(), toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
 			printer.omitsValues = options.KeysOnly
 			for row, err := range scanner.All() {
@@ -125,6 +132,7 @@ func newScanCommand(app *app) *cobra.Command {
 	}
 	spans.addTo(command)
 	read.addTo(command)
+	read.addStrictFlag(command)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "print at most this many rows (default: all)")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "start at the highest key")
 	command.Flags().BoolVar(&options.KeysOnly, "keys-only", false, "read keys and timestamps, but no values")

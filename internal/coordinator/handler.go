@@ -51,6 +51,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		})
 	case request.ReachTimestamp != 0:
 		handler.reachTimestamp()
+	case request.CheckUnchanged != nil:
+		handler.checkUnchanged(route.Shard)
 	case request.GetVoterReport:
 		store.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})

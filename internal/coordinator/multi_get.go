@@ -38,9 +38,10 @@ func (keys sortedKeys) findFirstKey(region keyspan.Span) (key []byte, isFound bo
 
 // multiGet joins the pages of the keys' shards, all at one timestamp.
 type multiGet struct {
-	job     *job
-	keys    sortedKeys
-	respond Responder
+	job      *job
+	keys     sortedKeys
+	respond  Responder
+	isStrict bool
 	// pages holds the encoded rows of each page, at the index of its first requested key.
 	pages         [][]byte
 	readTimestamp uint64
@@ -52,7 +53,7 @@ func (job *job) serveMultiGet(request *pb.MultiGetRequest, respond Responder) {
 	keys := slices.Clone(request.Keys)
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	get := &multiGet{job: job, keys: keys, pages: make([][]byte, len(keys)), readTimestamp: request.ReadTimestamp}
+	get := &multiGet{job: job, keys: keys, pages: make([][]byte, len(keys)), readTimestamp: request.ReadTimestamp, isStrict: request.Strict}
 	get.respond = func(response *pb.Response) {
 		job.coordinator.multiGetBytes -= get.byteCount
 		get.pages = nil // Unanswered attempts still refer to get.
@@ -77,11 +78,7 @@ func (get *multiGet) readLatest(hull keyspan.Span) {
 	call.done = func(response *coordinatorpb.ShardResponse) {
 		switch {
 		case response == nil:
-			get.job.coordinator.stats.MultiShardReadCount++
-			get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, func(readTimestamp uint64) {
-				get.readTimestamp = readTimestamp
-				get.readSpan(hull)
-			})
+			get.chooseTimestamp(hull)
 		case response.Error != nil:
 			get.respond(convertResponse(response))
 		default:
@@ -89,6 +86,24 @@ func (get *multiGet) readLatest(hull keyspan.Span) {
 		}
 	}
 	call.start()
+}
+
+// chooseTimestamp asks the leaders for the timestamp of a latest read, and then reads the keys.
+func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
+	get.job.coordinator.stats.MultiShardReadCount++
+	readAt := func(readTimestamp uint64) {
+		get.readTimestamp = readTimestamp
+		get.readSpan(hull)
+	}
+	if !get.isStrict {
+		get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, readAt)
+		return
+	}
+	spans := make(spanSet, len(get.keys))
+	for index, key := range get.keys {
+		spans[index] = keyspan.FromKey(key)
+	}
+	get.job.findStrictTimestamp(spans, get.respond, readAt)
 }
 
 func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {

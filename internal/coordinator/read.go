@@ -24,6 +24,18 @@ func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done fun
 
 // findReadTimestampOfKeys is findReadTimestamp for only those shards of span that hold one of keys.
 func (job *job) findReadTimestampOfKeys(keys keySet, span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
+	job.collectLeaderReports(keys, span, respond, func(readTimestamp uint64, _ []leaderReport) { done(readTimestamp) })
+}
+
+// leaderReport is the timestamp of a latest read of one shard's part of a read.
+type leaderReport struct {
+	span      keyspan.Span
+	timestamp uint64
+}
+
+// collectLeaderReports is findReadTimestampOfKeys that also returns the reports, whose spans cover keys.
+func (job *job) collectLeaderReports(keys keySet, span keyspan.Span, respond Responder, done func(uint64, []leaderReport)) {
+	var reports []leaderReport
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		call := job.newKeyCall(key, nil, nil)
 		var requested keyspan.Span
@@ -33,12 +45,13 @@ func (job *job) findReadTimestampOfKeys(keys keySet, span keyspan.Span, respond 
 		}
 		call.done = func(response *coordinatorpb.ShardResponse) {
 			covered := requested.Intersect(keyspan.Span{End: response.CoveredEnd})
+			reports = append(reports, leaderReport{keyspan.Span{Start: key, End: covered.End}, response.Timestamp})
 			done(&coordinatorpb.ShardResponse{Error: response.Error, Timestamp: response.Timestamp, CoveredEnd: covered.End})
 		}
 		call.start()
 	}
 	job.visitShards(keys, listAllKeys(), visit, job.makeFanOutHandler(respond, func(highest hlc.Timestamp) {
-		done(uint64(max(highest, hlc.MinValidTimestamp)))
+		done(uint64(max(highest, hlc.MinValidTimestamp)), reports)
 	}))
 }
 
@@ -140,9 +153,7 @@ func (scan *pageScan) readShard() {
 		done: func(response *coordinatorpb.ShardResponse) {
 			switch {
 			case response == nil:
-				job.coordinator.stats.MultiShardReadCount++
-				scan.needsFence = true
-				job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
+				scan.chooseTimestamp()
 			case response.Error != nil:
 				scan.respond(convertResponse(response))
 			default:
@@ -151,6 +162,17 @@ func (scan *pageScan) readShard() {
 		},
 	}
 	call.start()
+}
+
+// chooseTimestamp asks the leaders for the timestamp of a latest scan, and starts again.
+func (scan *pageScan) chooseTimestamp() {
+	scan.job.coordinator.stats.MultiShardReadCount++
+	if scan.request.Strict { // Its second round makes every shard reach the timestamp.
+		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, scan.start)
+		return
+	}
+	scan.needsFence = true
+	scan.job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
 }
 
 // addPage adds one shard's page of the span requested, and continues or responds.
