@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 )
+
+var timedSeedCount = flag.Uint64("timed-seeds", 3, "the number of seeds of each test of a latency limit")
 
 // timedLoad sends puts to every shard at a fixed rate, with the Go client's backoffs, and records their latencies.
 type timedLoad struct {
@@ -27,7 +30,8 @@ type timedLoad struct {
 func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 	t.Parallel()
 	configure := func(parameters *parameters) { parameters.shardCount, parameters.isBalancing = 10, true }
-	for seed := range uint64(3) {
+	for seed := range *timedSeedCount {
+		t.Log("seed", seed)
 		runScript(t, seed, configure, func(scenario *scenario) {
 			load := &timedLoad{scenario: scenario, latencies: new([]time.Duration)}
 			for range clientCount {
@@ -146,19 +150,20 @@ func TestClientGoesAroundItsFaultyPathToALeader(t *testing.T) {
 	}
 }
 
+var nodeFailures = map[string]func(*machine) (repair func()){
+	"kill": func(target *machine) func() {
+		target.kill(forever)
+		return func() { target.scheduleStart(0) }
+	},
+	"pause": func(target *machine) func() { return injectLastingFault(target, FaultPause) },
+	"cut":   func(target *machine) func() { return injectLastingFault(target, FaultIsolation) },
+	"disk": func(target *machine) func() {
+		target.process.SetStalled(env.TaskLog, true)
+		return func() { target.process.SetStalled(env.TaskLog, false) }
+	},
+}
+
 func TestFailedNodesDelayNoWriteForLong(t *testing.T) {
-	faults := map[string]func(*timedLoad, *machine) (repair func()){
-		"kill": func(_ *timedLoad, target *machine) func() {
-			target.kill(forever)
-			return func() { target.scheduleStart(0) }
-		},
-		"pause": func(_ *timedLoad, target *machine) func() { return injectLastingFault(target, FaultPause) },
-		"cut":   func(_ *timedLoad, target *machine) func() { return injectLastingFault(target, FaultIsolation) },
-		"disk": func(_ *timedLoad, target *machine) func() {
-			target.process.SetStalled(env.TaskLog, true)
-			return func() { target.process.SetStalled(env.TaskLog, false) }
-		},
-	}
 	for _, test := range []struct {
 		faults []string
 		limit  time.Duration
@@ -173,7 +178,7 @@ func TestFailedNodesDelayNoWriteForLong(t *testing.T) {
 				var repairs []func()
 				before := load.measureFor(100 * time.Millisecond)
 				for index, name := range test.faults {
-					repairs = append(repairs, faults[name](load, load.machines[order[index]]))
+					repairs = append(repairs, nodeFailures[name](load.machines[order[index]]))
 				}
 				during := load.measureFor(2 * time.Second)
 				requireAtMost(t, "longest write", slices.Max(append(before(), during()...)), test.limit*time.Millisecond)
