@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"log"
 	"os"
 	"strings"
@@ -15,19 +16,23 @@ import (
 
 // TestMain runs the examples and the cluster tests against five processes, whose addresses it
 // puts in TIDEMARK_ENDPOINTS. The keys "m/0" to "m/9" and their extensions lie in five shards.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		localtest.RunMain(m, cli.Run)
+func TestMain(m *testing.M) { localtest.RunMain(clusterTests{m}, cli.Run) }
+
+type clusterTests struct{ m *testing.M }
+
+func (tests clusterTests) Run() int {
+	exitCode, err := runWithCluster(tests.m)
+	if err != nil {
+		log.Print(err)
+		return 1
 	}
-	if err := runWithCluster(m); err != nil {
-		log.Fatal(err)
-	}
+	return exitCode
 }
 
-func runWithCluster(m *testing.M) error {
+func runWithCluster(m *testing.M) (exitCode int, err error) {
 	directory, err := os.MkdirTemp("", "tidemark-client-test-")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
@@ -38,13 +43,11 @@ func runWithCluster(m *testing.M) error {
 		SplitKeys:   [][]byte{[]byte("m/2"), []byte("m/4"), []byte("m/45"), []byte("m/7")},
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if err = os.Setenv("TIDEMARK_ENDPOINTS", strings.Join(cluster.GetEndpoints(), ",")); err == nil {
-		m.Run()
+	err = os.Setenv("TIDEMARK_ENDPOINTS", strings.Join(cluster.GetEndpoints(), ","))
+	if err == nil {
+		exitCode = m.Run()
 	}
-	if destroyError := cluster.Destroy(); destroyError != nil {
-		return destroyError
-	}
-	return err
+	return exitCode, errors.Join(err, cluster.Destroy())
 }

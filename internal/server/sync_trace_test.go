@@ -133,7 +133,7 @@ func TestSyncsReachTheKernelBeforeAcknowledgements(t *testing.T) {
 	const nodeCount, quorum = 3, 2
 	getTracePath := func(node *local.Node) string { return node.DataDirectory + ".trace" }
 	cluster := localtest.StartCluster(t, local.Options{
-		NodeCount: nodeCount,
+		NodeCount: nodeCount, Directory: localtest.CreateDiskDirectory(t),
 		ConfigureProcess: func(node *local.Node, process *local.Process) {
 			process.Arguments = slices.Concat(straceArguments, []string{"--output=" + getTracePath(node)}, process.Arguments)
 		},
@@ -155,7 +155,7 @@ func TestSyncsReachTheKernelBeforeAcknowledgements(t *testing.T) {
 			return count
 		}
 	}
-	caller, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
+	caller, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), CutoffTimeout: pb.MaxCutoffTimeout})
 	require.NoError(t, err)
 	defer caller.Close()
 

@@ -5,7 +5,10 @@ package localtest
 import (
 	"bytes"
 	"context"
+	"flag"
+	"fmt"
 	"io"
+	"log"
 	"os"
 	"strings"
 	"testing"
@@ -17,12 +20,29 @@ import (
 )
 
 // RunMain is the body of TestMain; runCommand is cli.Run. The binary runs the command if its
-// first argument is not a flag, and otherwise the tests.
-func RunMain(m *testing.M, runCommand func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int) {
+// first argument is not a flag, and otherwise the tests. Except in benchmarks, their temporary
+// directories are on a tmpfs, and a failure is followed by the machine's longest stalls.
+func RunMain(m interface{ Run() int }, runCommand func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(runCommand(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
-	os.Exit(m.Run())
+	flag.Parse()
+	if flag.Lookup("test.bench").Value.String() != "" {
+		os.Exit(m.Run())
+	}
+	removeDirectory, err := useMemoryDirectory()
+	if err != nil {
+		log.Fatalf("create the temporary directory: %v", err)
+	}
+	monitor := startStallMonitor()
+	exitCode := m.Run()
+	if exitCode != 0 {
+		fmt.Println(monitor)
+	}
+	if err := removeDirectory(); err != nil {
+		log.Printf("remove the temporary directory: %v", err)
+	}
+	os.Exit(exitCode)
 }
 
 // StartCluster starts a cluster that ends with the test. The directory and the memory size have
