@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +20,9 @@ func TestMain(m *testing.M) {
 	})
 }
 
+// diskScenarios run on a disk, because they read back what the log and the tables wrote. The others run in memory.
+var diskScenarios = []string{"kill-all", "checkpoint", "failed-fsync", "corrupt-log", "corrupt-table", "old-disk", "erasure", "outage"}
+
 func TestShortScenarios(t *testing.T) {
 	for _, scenario := range scenarios {
 		if !scenario.HasShortForm {
@@ -26,7 +30,11 @@ func TestShortScenarios(t *testing.T) {
 		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			result, err := RunScenario(t.Context(), scenario, Options{Seed: 1, IsShort: true, Directory: t.TempDir(), Progress: t.Output()})
+			directory := t.TempDir()
+			if slices.Contains(diskScenarios, scenario.Name) {
+				directory = localtest.CreateDiskDirectory(t)
+			}
+			result, err := RunScenario(t.Context(), scenario, Options{Seed: 1, IsShort: true, Directory: directory, Progress: t.Output()})
 			require.NoError(t, err)
 			if !result.IsPassed {
 				printLogTails(t, result.Directory)

@@ -218,9 +218,7 @@ func (harness *Harness) crashDuringCrossShardPurges() {
 
 func (harness *Harness) startSlowPurge(ctx context.Context, span client.Span) (time.Time, <-chan error) {
 	const syncDelay = 10 * time.Millisecond
-	cutoff, err := retryAfterSlowSync(harness, func() (client.Timestamp, error) {
-		return harness.Client.GetTimestamp(ctx, span)
-	})
+	cutoff, err := harness.CutoffClient.GetTimestamp(ctx, span)
 	harness.RequireNoError(err, "get a cutoff")
 	for _, node := range harness.Cluster.Nodes {
 		harness.GetFaults(node).SyncDelay.Store(int64(syncDelay))

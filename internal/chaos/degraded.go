@@ -127,7 +127,7 @@ func runClientPartition(harness *Harness) {
 	harness.Client = proxied
 	harness.expectSmallCost(load, func(seconds int) {
 		isBlocked.Store(true)
-		harness.Sleep(time.Duration(seconds) * time.Second)
+		harness.SustainLoad(time.Duration(seconds) * time.Second)
 	})
 }
 

@@ -9,8 +9,10 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/workload"
 )
 
 func init() {
@@ -77,7 +79,7 @@ func runFailedSync(harness *Harness) {
 		harness.Sleep(selectSize(harness, 2*time.Second, 200*time.Millisecond))
 		harness.KillNodes(nodes...)
 		harness.RestoreCluster()
-		harness.Sleep(selectSize(harness, 2*time.Second, 200*time.Millisecond))
+		harness.SustainLoad(selectSize(harness, 2*time.Second, 200*time.Millisecond))
 		if len(nodes) == 1 {
 			harness.ExpectNoErrors(window.Stop())
 		} else {
@@ -200,7 +202,7 @@ func runCorruptLog(harness *Harness) {
 	harness.PrintProgress("killing two other nodes, so that every quorum includes the repaired ones")
 	harness.KillNodes(harness.DrawNodes(2, victims...)...)
 	harness.putProbe("repaired")
-	harness.Sleep(selectSize(harness, 3*time.Second, 500*time.Millisecond))
+	harness.SustainLoad(selectSize(harness, 3*time.Second, 500*time.Millisecond))
 	harness.ExpectNoErrors(window.Stop())
 }
 
@@ -217,6 +219,7 @@ func runFullDisk(harness *Harness) {
 	config := harness.NewClusterConfig()
 	config.NodeMemoryBytes, config.Settings = minNodeMemoryBytes, []string{"--history=5s", "--erasure-deadline=20s"}
 	config.Load.Rate, config.Load.AuditHistory = selectSize(harness, 2000.0, 200), 2*time.Second
+	config.Load.CutoffTimeout = selectSize(harness, client.DefaultCutoffTimeout, pb.MaxCutoffTimeout) // See CutoffClient.
 	harness.StartClusterWithLoad(config)
 	capacityBytes := selectSize[int64](harness, 512<<20, 128<<20)
 	for _, node := range harness.Cluster.Nodes {
@@ -237,7 +240,10 @@ func runFullDisk(harness *Harness) {
 		}
 	}
 	harness.RecordMetric("accepted_share_of_capacity", float64(putCount*len(value))/float64(capacityBytes))
-	full := harness.MeasureLoad(selectSize(harness, 3*time.Second, 500*time.Millisecond))
+	hasReadsAndPurges := func(measurement workload.Measurement) bool {
+		return measurement.GetLatency("read").Count > 0 && measurement.GetLatency("range_delete").Count > 0
+	}
+	full := harness.measureLoadUntil(selectSize(harness, 3*time.Second, 500*time.Millisecond), "reads and purges end", hasReadsAndPurges)
 	harness.ExpectAtMost("failed_read_count", float64(full.GetLatency("read").ErrorCount), 0)
 	harness.ExpectAtMost("failed_range_delete_count", float64(full.GetLatency("range_delete").ErrorCount), 0)
 	if result, err := harness.Client.Get(harness.Context, fmt.Appendf(nil, "%s%06d", prefix, 1), client.ReadOptions{}); err != nil || !bytes.Equal(result.Row.Value, value) {
@@ -253,9 +259,7 @@ func runFullDisk(harness *Harness) {
 	})
 
 	harness.PrintProgress("purging the filler")
-	_, err := retryAfterSlowSync(harness, func() (client.WriteResult, error) {
-		return harness.Client.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
-	})
+	_, err := harness.CutoffClient.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
 	harness.RequireNoError(err, "purge on a full disk")
 	elapsed := harness.WaitUntil("half of each disk is free", recoveryTimeout, func() error {
 		for _, node := range harness.Cluster.Nodes {
@@ -271,7 +275,7 @@ func runFullDisk(harness *Harness) {
 	leader := harness.FindHottestLeader()
 	harness.PrintProgress("taking all free space from node %d, as another program might", leader.ID)
 	harness.GetFaults(leader).CapacityBytes.Store(1)
-	exhausted := harness.MeasureLoad(selectSize(harness, 5*time.Second, time.Second))
+	exhausted := harness.measureLoadUntil(selectSize(harness, 5*time.Second, time.Second), "reads and purges end", hasReadsAndPurges)
 	harness.ExpectAtMost("exhausted_failed_read_count", float64(exhausted.GetLatency("read").ErrorCount), 0)
 }
 

@@ -133,9 +133,7 @@ func (run *erasureRun) purgePrefixes(prefixes ...string) client.WriteResult {
 	for _, prefix := range prefixes {
 		spans = append(spans, client.NewPrefixSpan([]byte(prefix)))
 	}
-	result, err := retryAfterSlowSync(run.Harness, func() (client.WriteResult, error) {
-		return run.Client.DeleteRange(run.Context, spans...)
-	})
+	result, err := run.CutoffClient.DeleteRange(run.Context, spans...)
 	run.RequireNoError(err, "purge")
 	return result
 }

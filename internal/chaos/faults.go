@@ -52,8 +52,6 @@ type Faults struct {
 	CrashPurgeStep, CrashPurgeCutoff atomic.Int64
 	// HoldsApply keeps committed entries unapplied.
 	HoldsApply atomic.Bool
-	// SlowSyncTime is set by the node: the total duration of its finished syncs above slowSyncThreshold.
-	SlowSyncTime atomic.Int64
 }
 
 // NodeSet is a set of node IDs below 4,096.

@@ -116,7 +116,6 @@ func (system *faultyFS) SyncDirectory(directory string) error {
 	if err := system.beginChange(operationSyncDirectory, directory); err != nil {
 		return err
 	}
-	defer system.faults.recordSync(time.Now())
 	return system.FS.SyncDirectory(directory)
 }
 
@@ -159,9 +158,7 @@ func (file faultyFile) Sync() error {
 	if err := file.system.beginChange(operationSync, file.directory); err != nil {
 		return err
 	}
-	startTime := time.Now()
 	err := file.File.Sync()
-	file.system.faults.recordSync(startTime)
 	if file.system.hasLoggedPurgeStep(file.directory) {
 		killProcess()
 	}
@@ -175,11 +172,7 @@ func (file faultyFile) StartDirectWrite(data []byte, offset int64, done func(err
 		system.beginChange(operationWrite, file.directory) != nil || system.beginChange(operationSync, file.directory) != nil {
 		return false
 	}
-	startTime := time.Now()
-	return file.direct.StartDirectWrite(data, offset, func(err error) {
-		system.faults.recordSync(startTime)
-		done(err)
-	})
+	return file.direct.StartDirectWrite(data, offset, done)
 }
 
 func (file faultyFile) Truncate(size int64) error {

@@ -42,9 +42,12 @@ type Harness struct {
 	Context context.Context
 	Random  *rand.Rand
 
-	// StartCluster sets these three.
+	// StartCluster sets these four.
 	Cluster *local.Cluster
 	Client  *client.Client
+	// CutoffClient makes the scenario's own calls that need a default cutoff. A busy machine can exceed the
+	// default timeout, so a short run allows the maximum. The simulation asserts the default, in virtual time.
+	CutoffClient *client.Client
 	// extraClients share the load with Client.
 	extraClients []*client.Client
 	// Connection reaches some node that is up, for the administration services.
@@ -139,8 +142,17 @@ func (harness *Harness) StartCluster(config ClusterConfig) {
 	harness.RequireNoError(err, "start the cluster")
 	harness.Connection = anyNodeConnection{harness}
 	endpoints := harness.Cluster.GetEndpoints()
-	harness.Client, err = client.Dial(ctx, client.Options{Endpoints: endpoints[:min(len(endpoints), local.DefaultNodeCount)], Timeout: config.ClientTimeout})
+	options := client.Options{
+		Endpoints: endpoints[:min(len(endpoints), local.DefaultNodeCount)], Timeout: config.ClientTimeout, CutoffTimeout: config.Load.CutoffTimeout,
+	}
+	harness.Client, err = client.Dial(ctx, options)
 	harness.RequireNoError(err, "connect to the cluster")
+	harness.CutoffClient = harness.Client
+	if harness.IsShort {
+		options.CutoffTimeout = pb.MaxCutoffTimeout
+		harness.CutoffClient, err = client.Dial(ctx, options)
+		harness.RequireNoError(err, "connect to the cluster")
+	}
 	harness.WaitUntilHealthy()
 }
 
@@ -168,14 +180,7 @@ func (harness *Harness) StartLoad(load workload.Config) {
 func (harness *Harness) StartClusterWithLoad(config ClusterConfig) {
 	harness.StartCluster(config)
 	harness.StartLoad(config.Load)
-	harness.Sleep(selectSize(harness, 3*time.Second, 500*time.Millisecond))
-}
-
-// MeasureLoad returns the results of the calls that end within duration.
-func (harness *Harness) MeasureLoad(duration time.Duration) workload.Measurement {
-	window := harness.Runner.StartWindow()
-	harness.Sleep(duration)
-	return window.Stop()
+	harness.SustainLoad(selectSize(harness, 3*time.Second, 500*time.Millisecond))
 }
 
 // ExpectNoErrors fails the run if a call in measurement failed or, except in a short run, if it has no rows.
@@ -326,8 +331,10 @@ func (harness *Harness) closeCluster() {
 		_ = extra.Close()
 	}
 	harness.extraClients = nil
-	if harness.Client != nil {
-		_ = harness.Client.Close()
+	for _, dialed := range slices.Compact([]*client.Client{harness.Client, harness.CutoffClient}) {
+		if dialed != nil {
+			_ = dialed.Close()
+		}
 	}
 	for _, connection := range harness.connections {
 		_ = connection.Close()
@@ -337,7 +344,7 @@ func (harness *Harness) closeCluster() {
 		return
 	}
 	harness.reportUnexpectedExits()
-	harness.Cluster, harness.Client = nil, nil
+	harness.Cluster, harness.Client, harness.CutoffClient = nil, nil, nil
 	harness.RequireNoError(errors.Join(cluster.Kill(), cluster.RemoveWitnesses()), "kill the nodes")
 	for _, node := range cluster.Nodes {
 		if content, err := os.ReadFile(node.LogPath); err == nil && crashPattern.Match(content) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
@@ -22,10 +21,8 @@ func runKillAll(harness *Harness) {
 	harness.StartClusterWithLoad(config)
 	window := harness.Runner.StartWindow()
 	for round := 1; round <= selectSize(harness, 3, 1); round++ {
-		harness.Sleep(selectSize(harness, 4*time.Second, 0) + time.Duration(harness.Random.Int64N(int64(time.Second))))
-		timestamp, err := retryAfterSlowSync(harness, func() (client.Timestamp, error) {
-			return harness.Client.GetTimestamp(harness.Context, workload.GetSpan())
-		})
+		harness.SustainLoad(selectSize(harness, 4*time.Second, 0) + time.Duration(harness.Random.Int64N(int64(time.Second))))
+		timestamp, err := harness.CutoffClient.GetTimestamp(harness.Context, workload.GetSpan())
 		harness.RequireNoError(err, "get a timestamp")
 		expectedDigest, rowCount := harness.ComputeDigest(timestamp)
 

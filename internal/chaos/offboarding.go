@@ -45,21 +45,13 @@ func (harness *Harness) offboardTenant(trial int) (removedRowCount int) {
 	defer writers.Wait()
 	defer cancel()
 	var commitCount, refusedCount atomic.Int64
-	waitForCount := func(condition string, count *atomic.Int64, expected int64) {
-		harness.WaitUntil(condition, recoveryTimeout, func() error {
-			if actual := count.Load(); actual < expected {
-				return fmt.Errorf("the count is %d, expected %d", actual, expected)
-			}
-			return nil
-		})
-	}
 	for writer := range offboardingWriterCount {
 		writers.Go(func() {
 			session.writeUntilSealed(ctx, writer, &commitCount)
 			refusedCount.Add(1)
 		})
 	}
-	waitForCount("the writers have committed", &commitCount, 2*offboardingWriterCount)
+	harness.waitForCount("the writers have committed", commitCount.Load, 2*offboardingWriterCount)
 
 	// The leader stops in the middle of the cross-shard writes that it coordinates.
 	leader, _ := harness.FindLeader(makeOffboardedKey(trial, 0))
@@ -73,7 +65,7 @@ func (harness *Harness) offboardTenant(trial int) (removedRowCount int) {
 	_, err := session.scanRows(tenant, client.ScanOptions{})
 	harness.RequireNoError(err, "scan the tenant")
 	restoreNodes(leader)
-	waitForCount("every writer is refused", &refusedCount, offboardingWriterCount)
+	harness.waitForCount("every writer is refused", refusedCount.Load, offboardingWriterCount)
 	harness.WaitUntilHealthy()
 	_, err = session.scanRows(tenant, client.ScanOptions{})
 	harness.RequireNoError(err, "scan the tenant again")

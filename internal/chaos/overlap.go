@@ -93,9 +93,7 @@ func runOverlap(harness *Harness) {
 	harness.PrintProgress("writing %d rows and %d tombstones of each shape", run.rowCount, tombstoneCount)
 	run.putRows(true)
 	var err error
-	run.lowestCutoff, err = retryAfterSlowSync(harness, func() (client.Timestamp, error) {
-		return harness.Client.GetTimestamp(harness.Context, client.Span{UnboundedStart: true, UnboundedEnd: true})
-	})
+	run.lowestCutoff, err = harness.CutoffClient.GetTimestamp(harness.Context, client.Span{UnboundedStart: true, UnboundedEnd: true})
 	harness.RequireNoError(err, "get a cutoff")
 	harness.Sleep(10 * time.Millisecond) // It leaves room for a distinct cutoff for each tombstone.
 	run.putRows(false)
@@ -285,9 +283,7 @@ func (run *overlap) measurePurgedChannel() {
 	})
 	span := client.NewSpan(channel.getKey(0), channel.getKey(rowCount+1))
 	startTime := time.Now()
-	_, err := retryAfterSlowSync(run.Harness, func() (client.WriteResult, error) {
-		return run.Client.DeleteRange(run.Context, span)
-	})
+	_, err := run.CutoffClient.DeleteRange(run.Context, span)
 	run.RequireNoError(err, "purge the channel")
 	run.RecordMetric("channel_purge_ms", convertToMilliseconds(time.Since(startTime)))
 	_, err = run.Client.Put(run.Context, channel.getKey(rowCount), []byte("the first new message"))

@@ -45,7 +45,7 @@ func (harness *Harness) startClusterAtPeak(config ClusterConfig) (peakRate float
 func (harness *Harness) startLoadAt(load workload.Config, rate float64) {
 	load.Rate = rate
 	harness.StartLoad(load)
-	harness.Sleep(selectSize(harness, 3*time.Second, 300*time.Millisecond))
+	harness.SustainLoad(selectSize(harness, 3*time.Second, 300*time.Millisecond))
 }
 
 // getPercentile sorts values and returns the one at fraction of their count.

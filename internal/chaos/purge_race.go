@@ -2,9 +2,11 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilvane/tidemark/client"
@@ -14,6 +16,7 @@ import (
 
 const (
 	maxLateWriteWindowMs = 10
+	minPurgeCount        = 10
 	purgeRaceSkew        = 200 * time.Millisecond
 	// largePurgeRaceSkew exceeds --max-clock-offset.
 	largePurgeRaceSkew = 2 * time.Second
@@ -64,6 +67,7 @@ func (harness *Harness) purgeRepeatedly(load workload.Config, target purgeTarget
 	window, startTime := runner.StartWindow(), time.Now()
 	ctx, cancel := context.WithCancel(harness.Context)
 	var purgers sync.WaitGroup
+	var purgeCount, timeoutCount atomic.Int64
 	stopPurgers := func() {
 		cancel()
 		purgers.Wait()
@@ -74,11 +78,14 @@ func (harness *Harness) purgeRepeatedly(load workload.Config, target purgeTarget
 			for workload.SleepFor(ctx, selectSize(harness, 10*time.Millisecond, 30*time.Millisecond)) == nil {
 				cutoff, err := getCutoff()
 				if err == nil {
-					_, err = retryAfterSlowSync(harness, func() (client.WriteResult, error) {
-						return runner.DeleteRange(harness.Context, span, cutoff)
-					})
+					_, err = runner.DeleteRange(harness.Context, span, cutoff)
 				}
-				if err != nil {
+				switch {
+				case err == nil:
+					purgeCount.Add(1)
+				case errors.Is(err, client.ErrCutoffTimeout):
+					timeoutCount.Add(1)
+				default:
 					harness.ReportFailure("purge %s: %v", keys, err)
 					return
 				}
@@ -86,8 +93,10 @@ func (harness *Harness) purgeRepeatedly(load workload.Config, target purgeTarget
 		})
 	}
 	injectFaults()
+	harness.waitForCount("purges are acknowledged", purgeCount.Load, minPurgeCount)
 	stopPurgers()
 	duration := time.Since(startTime)
+	harness.ExpectTimedAtMost("purger_cutoff_timeout_count", float64(timeoutCount.Load()), 0)
 	harness.ExpectNoErrors(window.Stop())
 	harness.RestoreCluster()
 	return harness.FinishLoad(), duration
@@ -96,11 +105,11 @@ func (harness *Harness) purgeRepeatedly(load workload.Config, target purgeTarget
 // killHottestLeaders kills and restarts the leader of the hottest channel, count times.
 func (harness *Harness) killHottestLeaders(count int) {
 	for range count {
-		harness.Sleep(selectSize(harness, time.Second, 200*time.Millisecond))
+		harness.SustainLoad(selectSize(harness, time.Second, 200*time.Millisecond))
 		leader := harness.FindHottestLeader()
 		harness.PrintProgress("killing node %d", leader.ID)
 		harness.KillNodes(leader)
-		harness.Sleep(selectSize(harness, time.Second, 200*time.Millisecond))
+		harness.SustainLoad(selectSize(harness, time.Second, 200*time.Millisecond))
 		harness.RestartNodes(leader)
 		harness.WaitUntilHealthy()
 	}
@@ -118,13 +127,13 @@ func runPurgeRace(harness *Harness) {
 		for _, node := range harness.ListOtherNodes(harness.FindHottestLeader()) {
 			harness.SetClockOffset(node, offset)
 		}
-		harness.Sleep(duration)
+		harness.SustainLoad(duration)
 	}
 	conditions := []struct {
 		name         string
 		injectFaults func()
 	}{
-		{"steady", func() { harness.Sleep(duration) }},
+		{"steady", func() { harness.SustainLoad(duration) }},
 		{"clock_skew", func() { skewClocks(purgeRaceSkew) }},
 		{"leader_kills", func() { harness.killHottestLeaders(selectSize(harness, 4, 1)) }},
 		{"large_clock_skew", func() { skewClocks(largePurgeRaceSkew) }},

@@ -102,7 +102,7 @@ func runRandomFaults(harness *Harness) {
 			faultCount++
 		}
 		harness.RestoreCluster()
-		harness.Sleep(time.Duration(harness.Random.Int64N(int64(time.Second))))
+		harness.SustainLoad(time.Duration(harness.Random.Int64N(int64(time.Second))))
 	}
 	measurement := window.Stop()
 	harness.RecordMetric("fault_count", float64(faultCount))

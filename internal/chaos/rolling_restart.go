@@ -20,7 +20,7 @@ func runRollingRestart(harness *Harness) {
 	harness.StartCluster(config)
 	harness.runPreSplit(workload.GetSplitKeys(config.Load, selectSize(harness, 90, 10)))
 	harness.StartLoad(config.Load)
-	harness.Sleep(selectSize(harness, 10*time.Second, 0))
+	harness.SustainLoad(selectSize(harness, 10*time.Second, 0))
 	harness.RecordMetric("undisturbed_longest_write_ms", harness.MeasureLoad(selectSize(harness, 10*time.Second, time.Second/2)).LongestWriteMs)
 
 	window := harness.Runner.StartWindow()
@@ -32,7 +32,7 @@ func runRollingRestart(harness *Harness) {
 		cancel()
 		harness.RequireNoError(err, fmt.Sprintf("stop node %d", node.ID))
 		harness.RestartNodes(node)
-		harness.Sleep(selectSize(harness, 2*time.Second, 0))
+		harness.SustainLoad(selectSize(harness, 2*time.Second, 0))
 		harness.PrintProgress("restarted node %d; the longest write took %.0f ms", node.ID, nodeWindow.Stop().LongestWriteMs)
 	}
 	harness.Runner.StopLoad()

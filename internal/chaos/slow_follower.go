@@ -50,7 +50,7 @@ func runSlowFollower(harness *Harness) {
 	follower := harness.DrawNodes(1)[0]
 	harness.drainNode(follower)
 	windowDuration := selectSize(harness, 2*time.Second, 500*time.Millisecond)
-	harness.Sleep(windowDuration)
+	harness.SustainLoad(windowDuration)
 
 	var normal, slow, rebuilding latencySamples
 	for range selectSize(harness, 5, 1) {
@@ -58,7 +58,7 @@ func runSlowFollower(harness *Harness) {
 		harness.GetFaults(follower).SyncDelay.Store(int64(syncDelay))
 		slow.addWindow(harness, harness.MeasureLoad(windowDuration))
 		harness.GetFaults(follower).SyncDelay.Store(0)
-		harness.Sleep(2 * syncDelay)
+		harness.SustainLoad(2 * syncDelay)
 	}
 	harness.RecordMetric("normal_write_p99_ms", getPercentile(normal.writeP99s, 0.5))
 	harness.RecordMetric("normal_read_p99_ms", getPercentile(normal.readP99s, 0.5))

@@ -213,6 +213,14 @@ func (window *Window) closeWindow() (elapsed time.Duration) {
 	return time.Since(window.startTime)
 }
 
+// GetMeasurement returns the results so far, and leaves the window open.
+func (window *Window) GetMeasurement() Measurement {
+	window.runner.windowMutex.Lock()
+	defer window.runner.windowMutex.Unlock()
+	window.runner.collectCounters()
+	return window.counters.summarizeCalls(time.Since(window.startTime), 0)
+}
+
 // Stop closes the window.
 func (window *Window) Stop() Measurement {
 	return window.counters.summarizeCalls(window.closeWindow(), 0)
