@@ -75,7 +75,7 @@ func newDemoCommand(app *app) *cobra.Command {
 func (demo *demo) runSteps(ctx context.Context, directory string) (err error) {
 	config := workload.NewConfig()
 	config.TenantCount, config.Rate, config.RowsPerRangeDelete = demoTenantCount, demoRate, 500
-	config.Retention, config.AuditHistory = 10*time.Second, demoTimeout
+	config.Retention, config.AuditHistory, config.CutoffTimeout = 10*time.Second, demoTimeout, demo.cutoffTimeout
 
 	demo.printProgress("1. Starting %d nodes. Each of %d shards has a replica on every node.", local.DefaultNodeCount, demoShardCount)
 	demo.cluster, err = local.Start(ctx, local.Options{
