@@ -26,7 +26,9 @@ type snapshot struct {
 
 // dialWithLongTimeout allows for large writes under the race detector on a loaded machine.
 func dialWithLongTimeout(t *testing.T) *client.Client {
-	db, err := client.Dial(t.Context(), client.Options{Endpoints: strings.Split(os.Getenv("TIDEMARK_ENDPOINTS"), ","), Timeout: 5 * time.Minute})
+	db, err := client.Dial(t.Context(), client.Options{
+		Endpoints: strings.Split(os.Getenv("TIDEMARK_ENDPOINTS"), ","), Timeout: 5 * time.Minute, CutoffTimeout: time.Minute,
+	})
 	require.NoError(t, err)
 	return db
 }

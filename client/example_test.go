@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/tuple"
@@ -15,7 +16,8 @@ import (
 
 func dialCluster() *client.Client {
 	endpoints := strings.Split(os.Getenv("TIDEMARK_ENDPOINTS"), ",")
-	return requireValue(client.Dial(context.Background(), client.Options{Endpoints: endpoints}))
+	// An overloaded test machine can exceed the default CutoffTimeout.
+	return requireValue(client.Dial(context.Background(), client.Options{Endpoints: endpoints, CutoffTimeout: time.Minute}))
 }
 
 func requireValue[Value any](value Value, err error) Value {

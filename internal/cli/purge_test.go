@@ -176,7 +176,7 @@ func TestUsersSeeOnlyThePurgesOfTheirSpans(t *testing.T) {
 func TestClientWaitsForErasure(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.StartCluster(t, local.Options{Settings: []string{"--history=2s", "--erasure-deadline=4s"}})
-	store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), Timeout: purgeTestTimeout})
+	store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), Timeout: purgeTestTimeout, CutoffTimeout: time.Minute})
 	require.NoError(t, err)
 	defer store.Close()
 	result, err := store.DeleteRange(t.Context(), client.NewPrefixSpan([]byte("a/")))

@@ -74,7 +74,7 @@ func TestNodeExitsAfterAFailedApplyAndKeepsNoPurgedRow(t *testing.T) {
 				process.Environment = append(process.Environment, readFaultVariable+"="+triggerPath)
 			}})
 			node := cluster.Nodes[0]
-			caller, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
+			caller, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), CutoffTimeout: pb.MaxCutoffTimeout})
 			require.NoError(t, err)
 			written, err := caller.Put(t.Context(), key, []byte("purged value"))
 			require.NoError(t, err)
