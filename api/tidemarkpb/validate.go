@@ -234,8 +234,6 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("cutoff is %d, but the write has no range_deletes", request.Cutoff)
 	case len(name) > MaxPurgeNameBytes:
 		return newInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
-	case len(request.RangeDeletes) == 0 && name != "":
-		return newInvalidError("purge.name is %q, but the write has no range_deletes", name)
 	case request.Purge.GetClaimsOnly() && (name == "" || request.Purge.Seal):
 		return newInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
 	case request.Purge.GetKeepsClaim() && (name == "" || request.Purge.Seal):
@@ -251,7 +249,7 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 	if failure := validateCutoffTimeout("purge.cutoff_timeout_nanoseconds", request.Purge.GetCutoffTimeoutNanoseconds()); failure != nil {
 		return failure
 	}
-	if failure := validateSpans("range_deletes", request.RangeDeletes); failure != nil {
+	if failure := cmp.Or(validateSpans("range_deletes", request.RangeDeletes), request.validatePurgeKeys()); failure != nil {
 		return failure
 	}
 	if request.Purge.GetSeal() {

@@ -68,7 +68,7 @@ The batch's puts survive its own range deletes.`,
 		},
 	}
 	command.Flags().Var(&cutoff, "cutoff", "range deletes remove the versions at or below this timestamp (default: the end of the input)")
-	command.Flags().Var(&purgeName, "name", "name the range deletes, so that a repeated batch has no effect")
+	command.Flags().Var(&purgeName, "name", "name the batch, so that its deletes get a receipt and a repetition has no effect")
 	command.Flags().BoolVar(&allowsLarge, "allow-large", false, "permit range deletes above the cluster's purge limits")
 	return command
 }
