@@ -27,6 +27,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/directory"},
 	{"internal/store", "internal/placement"},
 	{"internal/replica"},
+	{"internal/recovery"},
 	{"internal/shard", "internal/rpc", "internal/routing", "internal/security"},
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},

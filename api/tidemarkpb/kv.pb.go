@@ -2708,6 +2708,8 @@ type GetRoutesResponse struct {
 	IsClockUnchecked bool `protobuf:"varint,6,opt,name=is_clock_unchecked,json=isClockUnchecked,proto3" json:"is_clock_unchecked,omitempty"`
 	// The clusters that this one continues, oldest first. Each recovery founds a successor, which may lack its predecessor's last writes.
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
+	// For each predecessor: at or above every timestamp that its successor has inherited, and below every commit of that successor.
+	PredecessorEndTimestamps []uint64 `protobuf:"fixed64,45,rep,packed,name=predecessor_end_timestamps,json=predecessorEndTimestamps,proto3" json:"predecessor_end_timestamps,omitempty"`
 	// The version of this API that the node serves. A node ignores the request fields of later versions, so a client
 	// must refuse a node whose version is below its own.
 	ApiVersion    uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
@@ -2790,6 +2792,13 @@ func (x *GetRoutesResponse) GetIsClockUnchecked() bool {
 func (x *GetRoutesResponse) GetPredecessorClusterIds() []uint64 {
 	if x != nil {
 		return x.PredecessorClusterIds
+	}
+	return nil
+}
+
+func (x *GetRoutesResponse) GetPredecessorEndTimestamps() []uint64 {
+	if x != nil {
+		return x.PredecessorEndTimestamps
 	}
 	return nil
 }
@@ -3004,7 +3013,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x10GetRoutesRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xd7\x02\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\x95\x03\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -3013,7 +3022,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp\x12,\n" +
 	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x126\n" +
-	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12\x1f\n" +
+	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12<\n" +
+	"\x1apredecessor_end_timestamps\x18- \x03(\x06R\x18predecessorEndTimestamps\x12\x1f\n" +
 	"\vapi_version\x18\x14 \x01(\rR\n" +
 	"apiVersion*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +

@@ -2345,6 +2345,17 @@ func (m *GetRoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PredecessorEndTimestamps) > 0 {
+		for iNdEx := len(m.PredecessorEndTimestamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorEndTimestamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PredecessorEndTimestamps)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.PredecessorClusterIds) > 0 {
 		for iNdEx := len(m.PredecessorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3347,6 +3358,9 @@ func (m *GetRoutesResponse) SizeVT() (n int) {
 	}
 	if len(m.PredecessorClusterIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorClusterIds)*8)) + len(m.PredecessorClusterIds)*8
+	}
+	if len(m.PredecessorEndTimestamps) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorEndTimestamps)*8)) + len(m.PredecessorEndTimestamps)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8840,6 +8854,58 @@ func (m *GetRoutesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorClusterIds", wireType)
+			}
+		case 45:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorEndTimestamps = append(m.PredecessorEndTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorEndTimestamps) == 0 {
+					m.PredecessorEndTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorEndTimestamps = append(m.PredecessorEndTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorEndTimestamps", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -14343,6 +14409,58 @@ func (m *GetRoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorClusterIds", wireType)
+			}
+		case 45:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorEndTimestamps = append(m.PredecessorEndTimestamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorEndTimestamps) == 0 {
+					m.PredecessorEndTimestamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorEndTimestamps = append(m.PredecessorEndTimestamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorEndTimestamps", wireType)
 			}
 		default:
 			iNdEx = preIndex

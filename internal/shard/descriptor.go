@@ -52,7 +52,7 @@ func (machine *Machine) applyChangeReplicas(change *shardpb.ChangeReplicas) *pb.
 }
 
 func (machine *Machine) checkSplit(split *shardpb.Split) *pb.Error {
-	if failure := machine.state.checkGeneration(split.Generation); failure != nil {
+	if failure := machine.state.checkGeneration(split.Generation); failure != nil || split.IsPlanned {
 		return failure
 	}
 	descriptor := machine.state.Descriptor
@@ -83,20 +83,13 @@ func (machine *Machine) checkSplit(split *shardpb.Split) *pb.Error {
 // results, which do not record their keys. The receipts stay with the parent.
 func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 	machine.insertTombstones()
-	bounds := slices.Concat([][]byte{machine.state.Descriptor.Start}, split.Keys, [][]byte{machine.state.Descriptor.End})
-	parent := machine.state.clipTo(keyspan.Span{Start: bounds[0], End: bounds[1]})
+	parent, children := machine.state.divideState(split)
 	parent.Seals = parent.Seals.ClipTo(parent.Descriptor.GetKeySpan())
 	pending := &PendingSplit{Index: parent.AppliedIndex, Term: parent.AppliedTerm, End: machine.state.Descriptor.End}
 	parent.PendingSplits = append(slices.Clip(parent.PendingSplits), pending)
 	replicaID := machine.tree.GetReplicaID()
 	specs := []lsm.TreeSpec{makeTreeSpec(replicaID, parent, &machine.results)}
-	for index, shardID := range split.ShardIds {
-		child := machine.state.clipTo(keyspan.Span{Start: bounds[index+1], End: bounds[index+2]})
-		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm = shardID, InitialIndex, InitialTerm
-		child.Receipts, child.PendingSplits = nil, nil
-		if child.Descriptor.HoldParentId = 0; split.IsAtHoldBounds {
-			child.Descriptor.HoldParentId = cmp.Or(parent.Descriptor.HoldParentId, parent.Descriptor.Id)
-		}
+	for _, child := range children {
 		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
 	}
 	machine.stageSegments()
@@ -112,6 +105,45 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 	sealed := machine.results.sealed.shareSegments()
 	machine.results.mutex.Unlock()
 	return openAll(trees[1:], specs[1:], &sealed, seals)
+}
+
+// divideState returns the states of the parts of split.
+func (state *State) divideState(split *shardpb.Split) (parent *State, children []*State) {
+	bounds := slices.Concat([][]byte{state.Descriptor.Start}, split.Keys, [][]byte{state.Descriptor.End})
+	parent = state.clipTo(keyspan.Span{Start: bounds[0], End: bounds[1]})
+	for index, shardID := range split.ShardIds {
+		if shardID == 0 {
+			continue
+		}
+		child := state.clipTo(keyspan.Span{Start: bounds[index+1], End: bounds[index+2]})
+		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm = shardID, InitialIndex, InitialTerm
+		child.Receipts, child.PendingSplits = nil, nil
+		if child.Descriptor.HoldParentId = 0; split.IsAtHoldBounds {
+			child.Descriptor.HoldParentId = cmp.Or(parent.Descriptor.HoldParentId, parent.Descriptor.Id)
+		}
+		children = append(children, child)
+	}
+	return parent, children
+}
+
+// ProjectChange returns what applying command makes of descriptor, followed by the descriptors of any children.
+// It returns descriptor itself if the command changes nothing.
+func ProjectChange(descriptor *pb.ShardDescriptor, command *shardpb.Command) []*pb.ShardDescriptor {
+	machine := &Machine{state: State{Descriptor: descriptor}}
+	switch split := command.GetSplit(); {
+	case split != nil && machine.checkSplit(split) == nil:
+		parent, children := machine.state.divideState(split)
+		descriptors := []*pb.ShardDescriptor{parent.Descriptor}
+		for _, child := range children {
+			descriptors = append(descriptors, child.Descriptor)
+		}
+		return descriptors
+	case command.GetChangeReplicas() != nil:
+		_ = machine.applyChangeReplicas(command.GetChangeReplicas()) // A refusal changes nothing.
+	case command.GetRejoin().GetEpoch() != 0:
+		machine.state.beginEpoch(command.GetRejoin(), 0, 0)
+	}
+	return []*pb.ShardDescriptor{machine.state.Descriptor}
 }
 
 // clipTo returns the state of the next generation of a shard that holds only span. A pending write

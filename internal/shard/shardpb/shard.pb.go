@@ -1350,8 +1350,10 @@ type Split struct {
 	ShardIds   []uint64 `protobuf:"varint,3,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	// Every key is a bound of a hold, so the new shards get a hold_parent_id.
 	IsAtHoldBounds bool `protobuf:"varint,4,opt,name=is_at_hold_bounds,json=isAtHoldBounds,proto3" json:"is_at_hold_bounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The split is part of a recovery's plan, and is not checked. A part with shard ID zero is discarded, because a newer shard has its keys.
+	IsPlanned     bool `protobuf:"varint,45,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -1408,6 +1410,13 @@ func (x *Split) GetShardIds() []uint64 {
 func (x *Split) GetIsAtHoldBounds() bool {
 	if x != nil {
 		return x.IsAtHoldBounds
+	}
+	return false
+}
+
+func (x *Split) GetIsPlanned() bool {
+	if x != nil {
+		return x.IsPlanned
 	}
 	return false
 }
@@ -2922,14 +2931,16 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vPurgeLimits\x12;\n" +
 	"\aversion\x18\x01 \x01(\v2!.tidemark.shard.v1.SettingVersionR\aversion\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12&\n" +
-	"\x0fmax_shard_count\x18\x03 \x01(\rR\rmaxShardCount\"\x83\x01\n" +
+	"\x0fmax_shard_count\x18\x03 \x01(\rR\rmaxShardCount\"\xa2\x01\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +
 	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\x12)\n" +
-	"\x11is_at_hold_bounds\x18\x04 \x01(\bR\x0eisAtHoldBounds\"#\n" +
+	"\x11is_at_hold_bounds\x18\x04 \x01(\bR\x0eisAtHoldBounds\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18- \x01(\bR\tisPlanned\"#\n" +
 	"\vFinishSplit\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\x0eChangeReplicas\x12\x1e\n" +

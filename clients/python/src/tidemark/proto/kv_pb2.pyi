@@ -479,7 +479,7 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "predecessor_cluster_ids", "api_version")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -487,6 +487,7 @@ class GetRoutesResponse(_message.Message):
     CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_UNCHECKED_FIELD_NUMBER: _ClassVar[int]
     PREDECESSOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
+    PREDECESSOR_END_TIMESTAMPS_FIELD_NUMBER: _ClassVar[int]
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
@@ -495,5 +496,6 @@ class GetRoutesResponse(_message.Message):
     clock_timestamp: int
     is_clock_unchecked: bool
     predecessor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
+    predecessor_end_timestamps: _containers.RepeatedScalarFieldContainer[int]
     api_version: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+)
+
+// History has the plans that led to a cluster, oldest first. It is empty for a cluster that "tidemark init" has created.
+type History []*Plan
+
+// GetLastPlan returns the plan that founded the cluster, or nil.
+func (history History) GetLastPlan() *Plan {
+	if len(history) == 0 {
+		return nil
+	}
+	return history[len(history)-1]
+}
+
+// GetClusterID returns the cluster of a node whose data directory was created in the cluster ownerID.
+func (history History) GetClusterID(ownerID identity.ClusterID) identity.ClusterID {
+	if len(history) == 0 {
+		return ownerID
+	}
+	return identity.ClusterID(history.GetLastPlan().SuccessorId)
+}
+
+// ListPredecessorIDs returns the clusters that this one continues, oldest first.
+func (history History) ListPredecessorIDs() (ids []uint64) {
+	for _, plan := range history {
+		ids = append(ids, plan.PredecessorId)
+	}
+	return ids
+}
+
+// FindGivingUp returns a shard whose recovery may have given up its part of purge, or nil.
+func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
+	_, idSuffix, _ := strings.Cut(purge.Id, "-")
+	for _, plan := range history {
+		if purge.CommitTimestamp > plan.StartTimestamp {
+			continue
+		}
+		index := slices.IndexFunc(plan.Shards[1:], func(shard *recoverypb.ShardPlan) bool {
+			mayLackPurge := purge.CommitTimestamp > shard.KeptThrough && !slices.Contains(shard.KeptPurges, idSuffix) ||
+				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(shard.Shard.Lineage, purge, idSuffix)
+			return mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan())
+		})
+		if index >= 0 {
+			return plan.Shards[index+1].Shard
+		}
+	}
+	return nil
+}

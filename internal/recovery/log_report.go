@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// DescribeLog reads the entries of group after state, which is empty for a replica without usable tables. It blocks on I/O.
+func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
+	const readBytes = 1 << 20
+	key := group.GetKey()
+	log := &Log{
+		ShardId: uint64(key.ShardID), ReplicaId: uint64(key.ReplicaID), IsUsable: state.Descriptor != nil, Shard: state.Descriptor,
+		CommitIndex: max(group.GetHardState().Commit, state.AppliedIndex), LastIndex: group.GetLastIndex(),
+	}
+	for index := group.GetBaseIndex(); index <= log.LastIndex; index++ {
+		if term := group.GetTerm(index); index == group.GetBaseIndex() || term != group.GetTerm(index-1) {
+			log.TermStarts = append(log.TermStarts, &recoverypb.Position{Term: term, Index: index})
+		}
+	}
+	tracker := newPurgeTracker(state)
+	for index := max(state.AppliedIndex, group.GetBaseIndex()) + 1; index <= log.LastIndex; {
+		entries, err := group.GetEntries(index, log.LastIndex+1, readBytes)
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d of shard %d: %w", index, key.ShardID, err)
+		}
+		for _, entry := range entries {
+			header, commands, err := shard.DecodeEntry(entry)
+			if err != nil {
+				return nil, fmt.Errorf("shard %d: %w", key.ShardID, err)
+			}
+			if header.ChangesDescriptor {
+				log.Changes = append(log.Changes, &recoverypb.Change{
+					Index: entry.Index, Command: commands[0], Contents: tracker.getContents(),
+				})
+			}
+			tracker.observeEntry(commands, uint64(header.LastTimestamp), entry.Index <= log.CommitIndex)
+		}
+		index += uint64(len(entries))
+	}
+	log.Contents = tracker.getContents()
+	return log, nil
+}
+
+// purgeTracker follows the purges of a log without applying it. It may count a refused part as prepared.
+type purgeTracker struct {
+	span                                 keyspan.Span
+	highestTimestamp, committedTimestamp uint64
+	// finished has the writes with a Finish, which follows the resolution of all their parts.
+	prepared, pending, finished map[string]bool
+	uncommitted                 []string
+}
+
+func newPurgeTracker(state *shard.State) *purgeTracker {
+	tracker := &purgeTracker{
+		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
+		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{},
+	}
+	for _, prepared := range state.Prepared {
+		tracker.observePrepare(prepared.Part)
+	}
+	for _, pending := range state.Pending {
+		if pending.CommitTimestamp != 0 {
+			tracker.pending[getIDSuffix(pending.Request.Id)] = true
+		}
+	}
+	return tracker
+}
+
+func getIDSuffix(id *pb.RequestId) string {
+	_, suffix, _ := strings.Cut(shardpb.MakePurgeID(shardpb.ConvertRequestID(id), 0), "-")
+	return suffix
+}
+
+// observePrepare records part if it deletes anything. A part does not show whether the whole write is a purge.
+func (tracker *purgeTracker) observePrepare(part *pb.WriteRequest) {
+	if len(part.GetRangeDeletes()) > 0 || slices.ContainsFunc(part.GetMutations(), (*pb.Mutation).GetDelete) {
+		tracker.prepared[getIDSuffix(part.Id)] = true
+	}
+}
+
+func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
+	suffix := getIDSuffix(resolve.GetId())
+	if tracker.prepared[suffix] && resolve.GetCommitTimestamp() != 0 {
+		tracker.uncommitted = append(tracker.uncommitted, suffix)
+	}
+	delete(tracker.prepared, suffix)
+}
+
+func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
+	for _, command := range commands {
+		tracker.observeCommand(command)
+	}
+	tracker.highestTimestamp = max(tracker.highestTimestamp, timestamp)
+	if isCommitted {
+		tracker.committedTimestamp, tracker.uncommitted = tracker.highestTimestamp, nil
+	}
+}
+
+func (tracker *purgeTracker) observeCommand(command *shardpb.Command) {
+	switch kind := command.Kind.(type) {
+	case *shardpb.Command_Write:
+		if write := kind.Write; write.IsPurge() && isWithinSpan(write, tracker.span) {
+			tracker.uncommitted = append(tracker.uncommitted, getIDSuffix(write.Id))
+		}
+	case *shardpb.Command_Prepare:
+		tracker.observePrepare(kind.Prepare.GetPart())
+	case *shardpb.Command_Resolve:
+		tracker.observeResolve(kind.Resolve)
+	case *shardpb.Command_Order:
+		if span := kind.Order.GetParticipantSpan(); span != nil && span.GetKeySpan().ContainsSpan(tracker.span) {
+			tracker.observeResolve(kind.Order.Resolve)
+		}
+	case *shardpb.Command_Decide:
+		if suffix := getIDSuffix(kind.Decide.GetId()); kind.Decide.Commit {
+			tracker.pending[suffix], tracker.uncommitted = true, append(tracker.uncommitted, suffix)
+		}
+	case *shardpb.Command_Finish:
+		tracker.finished[getIDSuffix(kind.Finish.GetId())] = true
+	case *shardpb.Command_Split:
+		if keys := kind.Split.Keys; len(keys) > 0 && tracker.span.ContainsKey(keys[0]) {
+			tracker.span.End = keys[0]
+		}
+	}
+}
+
+// isWithinSpan reports whether write needs no other shard than that of span.
+func isWithinSpan(write *pb.WriteRequest, span keyspan.Span) bool {
+	return !slices.ContainsFunc(span.ListKeysOutside(), func(outside keyspan.Span) bool { return shardpb.ClipWrite(write, outside) != nil })
+}
+
+func (tracker *purgeTracker) getContents() *recoverypb.Contents {
+	listUnfinished := func(purges map[string]bool) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(purges)), func(suffix string) bool { return tracker.finished[suffix] })
+	}
+	return &recoverypb.Contents{
+		HighestTimestamp: tracker.highestTimestamp, PreparedPurges: listUnfinished(tracker.prepared), PendingPurges: listUnfinished(tracker.pending),
+		CommittedTimestamp: tracker.committedTimestamp, UncommittedPurges: slices.Clone(tracker.uncommitted),
+	}
+}

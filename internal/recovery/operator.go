@@ -1,0 +1,257 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+)
+
+// ErrUnreachable is returned if no endpoint answers as a node of a cluster.
+var ErrUnreachable = errors.New("no node of a cluster answers at the endpoints")
+
+// Operator runs the steps of "tidemark recover". All state is on the nodes, so another run continues one that was interrupted.
+type Operator struct {
+	// Endpoints are the addresses through which it finds the other nodes.
+	Endpoints []string
+	// SendRequest returns the answer of each address, or nil for one that gives none.
+	SendRequest func(addresses []string, request *Request) []*Report
+	// WaitForRetry pauses before a starting node is asked again. An error ends the run.
+	WaitForRetry func() error
+}
+
+// Survey is the state of the nodes that a recovery would make its members.
+type Survey struct {
+	Reports []*Report
+	// Preview is the plan for Reports, or nil if Refusal says why there is none.
+	Preview *Plan
+	Refusal error
+	// HasResumed is set if the survey has completed the delivery of an earlier run's plan.
+	HasResumed bool
+}
+
+// IsFrozen reports whether a node waits for a plan.
+func (survey *Survey) IsFrozen() bool {
+	return slices.ContainsFunc(survey.Reports, func(report *Report) bool { return report.FreezeToken != 0 })
+}
+
+// ListMissingNodes returns the nodes that are expected to run, and that the successor would exclude.
+func (survey *Survey) ListMissingNodes() (ids []identity.NodeID) {
+	for _, report := range survey.Reports {
+		for _, peer := range report.Peers {
+			ids = append(ids, identity.NodeID(peer.NodeId))
+		}
+	}
+	for _, shard := range survey.Preview.Shards {
+		for _, member := range shard.Shard.Replicas {
+			ids = append(ids, member.GetNode())
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id identity.NodeID) bool {
+		return id == 0 || survey.Preview.FindMember(id) != nil || survey.Reports[0].Plan.IsExcluded(id)
+	})
+}
+
+// collectReports sends request, and waits for the nodes that are starting. It omits those that do not answer or have no cluster.
+func (operator *Operator) collectReports(addresses []string, request *Request) (reports []*Report, _ error) {
+	for {
+		var startingAddresses []string
+		for index, report := range operator.SendRequest(addresses, request) {
+			switch {
+			case report.GetClusterID() == 0:
+			case report.IsStarting:
+				startingAddresses = append(startingAddresses, addresses[index])
+			default:
+				reports = append(reports, report)
+			}
+		}
+		if addresses, request = startingAddresses, new(Request); len(addresses) == 0 {
+			return reports, nil
+		}
+		if err := operator.WaitForRetry(); err != nil {
+			return nil, fmt.Errorf("the nodes at %v are still reading their files: %w", addresses, err)
+		}
+	}
+}
+
+// discoverNodes returns the reports of the endpoints and of every node that they lead to, and the endpoint with the latest cluster.
+func (operator *Operator) discoverNodes() (reports []*Report, endpoint *Report, _ error) {
+	isVisited, hasReported := map[string]bool{"": true}, map[string]bool{}
+	for addresses := operator.Endpoints; len(addresses) > 0; {
+		for _, address := range addresses {
+			isVisited[address] = true
+		}
+		found, err := operator.collectReports(addresses, &Request{})
+		if err != nil {
+			return nil, nil, err
+		}
+		if endpoint == nil && len(found) > 0 {
+			endpoint = slices.MaxFunc(found, compareHistoryLengths)
+		}
+		addresses = nil
+		for _, report := range found {
+			if hasReported[report.Address] || report.ClusterIds[0] != endpoint.ClusterIds[0] {
+				continue
+			}
+			reports, hasReported[report.Address], isVisited[report.Address] = append(reports, report), true, true
+			for _, peer := range report.Peers {
+				if !isVisited[peer.Address] {
+					addresses, isVisited[peer.Address] = append(addresses, peer.Address), true
+				}
+			}
+		}
+	}
+	if endpoint == nil {
+		return nil, nil, ErrUnreachable
+	}
+	return reports, endpoint, nil
+}
+
+func compareHistoryLengths(left, right *Report) int {
+	return cmp.Compare(len(left.ClusterIds), len(right.ClusterIds))
+}
+
+// isWaitingFor reports whether the node of report would accept plan, which may be nil.
+func isWaitingFor(report *Report, plan *Plan) bool {
+	return report.FreezeToken != 0 && plan.FindMember(identity.NodeID(report.NodeId)).GetFreezeToken() == report.FreezeToken
+}
+
+// findUndeliveredPlan returns a plan that one node has stored and another waits for, or nil. It skips a plan that can no longer
+// reach a quorum of each shard, because its waiting nodes may be needed in another.
+func findUndeliveredPlan(reports []*Report) *Plan {
+	isChecked := map[uint64]bool{0: true}
+	for _, holder := range reports {
+		plan := holder.Plan
+		if isChecked[plan.GetSuccessorId()] {
+			continue
+		}
+		isChecked[plan.SuccessorId] = true
+		isReachable, isAwaited := map[identity.NodeID]bool{}, false
+		for _, report := range reports {
+			if isWaitingFor(report, plan) || report.GetClusterID() == plan.SuccessorId {
+				isReachable[identity.NodeID(report.NodeId)], isAwaited = true, isAwaited || isWaitingFor(report, plan)
+			}
+		}
+		if isAwaited && !slices.ContainsFunc(plan.Shards, func(shard *recoverypb.ShardPlan) bool {
+			return !shard.Shard.HasQuorum(func(id identity.ReplicaID) bool { return isReachable[id.GetNode()] })
+		}) {
+			return plan
+		}
+	}
+	return nil
+}
+
+// SurveyCluster first completes the delivery of an interrupted run's plan. It then describes the latest successor of the endpoints'
+// cluster. If no plan exists for that, it prefers an earlier cluster whose nodes are frozen and have one.
+func (operator *Operator) SurveyCluster() (*Survey, error) {
+	reports, endpoint, err := operator.discoverNodes()
+	undelivered := findUndeliveredPlan(reports)
+	if undelivered != nil {
+		if err := operator.deliverPlan(undelivered, reports); err != nil {
+			return nil, err
+		}
+		reports, endpoint, err = operator.discoverNodes()
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(reports, func(left, right *Report) int { return compareHistoryLengths(right, left) })
+	var latest *Survey
+	isSurveyed := map[uint64]bool{}
+	for _, first := range reports {
+		id := first.GetClusterID()
+		if isSurveyed[id] || !slices.Contains(first.ClusterIds, endpoint.GetClusterID()) && !slices.Contains(endpoint.ClusterIds, id) {
+			continue
+		}
+		isSurveyed[id] = true
+		survey := &Survey{HasResumed: undelivered != nil}
+		survey.Reports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() != id })
+		survey.Preview, survey.Refusal = MakePlan(survey.Reports, 0)
+		if survey.Refusal == nil && (latest == nil || survey.IsFrozen()) {
+			return survey, nil
+		}
+		latest = cmp.Or(latest, survey)
+	}
+	return latest, nil
+}
+
+func listAddresses(reports []*Report) (addresses []string) {
+	for _, report := range reports {
+		addresses = append(addresses, report.Address)
+	}
+	return addresses
+}
+
+// FoundSuccessor freezes the nodes of survey, whose preview the operator has confirmed, and moves them to a cluster with successorID.
+// After an error they may be frozen until another run, or CancelRecovery.
+func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*Plan, error) {
+	confirmed := survey.Preview
+	reports, err := operator.collectReports(listAddresses(survey.Reports), &Request{ClusterId: confirmed.PredecessorId, Freeze: true})
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range confirmed.Members {
+		index := slices.IndexFunc(reports, func(report *Report) bool { return report.NodeId == member.NodeId })
+		switch {
+		case index < 0:
+			return nil, fmt.Errorf("node %d at %s no longer answers", member.NodeId, member.Address)
+		case reports[index].GetClusterID() != confirmed.PredecessorId || reports[index].FreezeToken == 0:
+			return nil, newInterferenceError(reports[index])
+		case reports[index].HasLostData && !member.HasLostData:
+			return nil, fmt.Errorf("node %d has found a loss of data since the recovery was confirmed", member.NodeId)
+		}
+	}
+	plan, err := MakePlan(reports, successorID)
+	if err != nil {
+		return nil, err
+	}
+	return plan, operator.deliverPlan(plan, reports)
+}
+
+func newInterferenceError(report *Report) error {
+	return fmt.Errorf("another run of the command has changed node %d, which is now in cluster %d", report.NodeId, report.GetClusterID())
+}
+
+// deliverPlan visits the waiting members in the order of their IDs, and stops at the first that does not accept.
+// Of two concurrent plans, the one that wins their lowest common member therefore gets all of its members.
+func (operator *Operator) deliverPlan(plan *Plan, reports []*Report) error {
+	for _, member := range plan.Members {
+		index := slices.IndexFunc(reports, func(report *Report) bool { return report.NodeId == member.NodeId && isWaitingFor(report, plan) })
+		if index < 0 {
+			continue
+		}
+		address := reports[index].Address
+		switch report := operator.SendRequest([]string{address}, &Request{ClusterId: plan.PredecessorId, Plan: plan})[0]; {
+		case report == nil:
+			return fmt.Errorf("node %d at %s no longer answers", member.NodeId, address)
+		case !slices.Contains(report.ClusterIds, plan.SuccessorId):
+			return newInterferenceError(report)
+		}
+	}
+	return nil
+}
+
+// CancelRecovery lets the frozen nodes run again in their cluster, and returns their number. It refuses once a node has stored their plan.
+func (operator *Operator) CancelRecovery() (nodeCount int, _ error) {
+	reports, _, err := operator.discoverNodes()
+	if err != nil {
+		return 0, err
+	}
+	frozen := slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.FreezeToken == 0 })
+	for _, holder := range reports {
+		if slices.ContainsFunc(frozen, func(report *Report) bool { return isWaitingFor(report, holder.Plan) }) {
+			return 0, fmt.Errorf("node %d is already in the successor %d, so the recovery can only be completed", holder.NodeId, holder.GetClusterID())
+		}
+	}
+	for _, report := range frozen {
+		if operator.SendRequest([]string{report.Address}, &Request{ClusterId: report.GetClusterID(), Unfreeze: true})[0] == nil {
+			return nodeCount, fmt.Errorf("node %d at %s no longer answers", report.NodeId, report.Address)
+		}
+		nodeCount++
+	}
+	return nodeCount, nil
+}

@@ -1,0 +1,235 @@
+// Package recovery founds a successor of a cluster whose shards cannot elect leaders, because voters are gone or have lost data.
+//
+// The successor has a new cluster ID, so no disk outside its plan can join it, and no two histories share an identity:
+//
+//  1. Every reachable node freezes durably, and reports its logs (node_state.go, log_report.go).
+//  2. MakePlan selects one log for each key (source.go).
+//  3. The members store the plan, discard the other replicas, and restart in the successor (operator.go).
+//
+// docs/architecture.md has the rules of the first elections, and journal/recovery-successors.md the reasons.
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The messages are described in recovery.proto.
+type (
+	Request = recoverypb.Request
+	Report  = recoverypb.Report
+	Log     = recoverypb.Log
+	Plan    = recoverypb.Plan
+)
+
+// ErrNoQuorum matches the refusal of a plan whose members are no quorum of a shard.
+var ErrNoQuorum = errors.New("recovery cannot replace a lost majority")
+
+// MakePlan returns the plan of a successor whose members gave reports, which are of one cluster. It is a pure function,
+// and does not depend on their order.
+func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
+	reports = slices.SortedFunc(slices.Values(reports), func(left, right *Report) int { return cmp.Compare(left.NodeId, right.NodeId) })
+	plan := &Plan{SuccessorId: successorID}
+	var logs []*Log
+	var known []*pb.ShardDescriptor
+	for _, report := range reports {
+		if other := plan.FindMember(identity.NodeID(report.NodeId)); other != nil {
+			return nil, fmt.Errorf("%s and %s both run as node %d; stop the one with the older disk", other.Address, report.Address, report.NodeId)
+		}
+		plan.PredecessorId = report.GetClusterID()
+		plan.Members = append(plan.Members,
+			&recoverypb.Member{NodeId: report.NodeId, FreezeToken: report.FreezeToken, Address: report.Address, HasLostData: report.HasLostData})
+		plan.NextNodeId, plan.NextShardId = max(plan.NextNodeId, report.NextNodeId, report.NodeId+1), max(plan.NextShardId, report.NextShardId)
+		logs, known = append(logs, report.Logs...), append(known, report.Routes...)
+	}
+	for _, log := range logs {
+		plan.StartTimestamp = max(plan.StartTimestamp, log.Contents.GetHighestTimestamp()+1)
+		plan.NextShardId = max(plan.NextShardId, log.ShardId+1)
+		if log.Shard != nil {
+			known = append(known, log.Shard)
+		}
+	}
+	for _, descriptor := range known {
+		reserveIDs(plan, descriptor)
+	}
+	logs, known, err := removeReplacedLineages(logs, known)
+	if err != nil {
+		return nil, err
+	}
+	sources := selectSources(logs)
+	for _, source := range sources {
+		reserveIDs(plan, source.plan.Shard)
+		known = append(known, source.plan.Shard)
+	}
+	recordKeptPurges(sources)
+	for _, plansDirectory := range []bool{true, false} {
+		if err := planKeySpace(plan, plansDirectory, sources, known); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+func reserveIDs(plan *Plan, descriptor *pb.ShardDescriptor) {
+	plan.NextShardId = max(plan.NextShardId, descriptor.Id+1)
+	for _, member := range descriptor.Replicas {
+		plan.NextNodeId = max(plan.NextNodeId, uint32(member.GetNode())+1)
+	}
+}
+
+// recordKeptPurges counts a prepared purge as kept if its home shard will still resolve it.
+func recordKeptPurges(sources []*source) {
+	isPending := map[string]bool{}
+	for _, source := range sources {
+		for _, purge := range source.contents.PendingPurges {
+			isPending[purge] = true
+		}
+	}
+	for _, source := range sources {
+		plan, contents := source.plan, source.contents
+		plan.KeptThrough, plan.KeptPurges = contents.CommittedTimestamp, slices.Clone(contents.UncommittedPurges)
+		for _, purge := range contents.PreparedPurges {
+			if isPending[purge] {
+				plan.KeptPurges = append(plan.KeptPurges, purge)
+			} else {
+				plan.UnresolvedPurges = append(plan.UnresolvedPurges, purge)
+			}
+		}
+	}
+}
+
+// planKeySpace appends the directory or the data shards to plan. Each key goes to the newest source that has it.
+func planKeySpace(plan *Plan, plansDirectory bool, sources []*source, known []*pb.ShardDescriptor) error {
+	newest := routing.NewCache()
+	for _, descriptor := range known {
+		if isDirectory(descriptor) == plansDirectory {
+			newest.Update(&pb.Route{Shard: descriptor})
+		}
+	}
+	// A descriptor that is newer than every source shows who has the shard's later writes.
+	for _, route := range newest.List(keyspan.Span{}) {
+		if err := checkQuorum(plan, route.Shard); err != nil {
+			return err
+		}
+	}
+	sources = slices.DeleteFunc(slices.Clone(sources), func(source *source) bool { return isDirectory(source.plan.Shard) != plansDirectory })
+	slices.SortStableFunc(sources, func(left, right *source) int { return cmp.Compare(right.generation, left.generation) })
+	var shards []*recoverypb.ShardPlan
+	gaps := []keyspan.Span{{}}
+	for _, source := range sources {
+		// A shard cannot give up its start key.
+		inside, outside := divideSpans(gaps, source.plan.Shard.GetKeySpan())
+		if len(inside) > 0 && bytes.Equal(inside[0].Start, source.plan.Shard.Start) {
+			shards, gaps = append(shards, restrictShard(plan, source.plan, inside)...), outside
+		}
+	}
+	for _, gap := range gaps {
+		for _, segment := range newest.GetSegments(gap) {
+			descriptor := segment.Route.GetShard()
+			isPlanned := slices.ContainsFunc(shards, func(planned *recoverypb.ShardPlan) bool { return planned.Shard.Id == descriptor.GetId() })
+			if descriptor == nil || isPlanned || !gap.ContainsSpan(segment.Span) || !segment.Span.Equal(descriptor.GetKeySpan()) {
+				return fmt.Errorf("%w: no node that answers knows the shard of the keys %s", ErrNoQuorum, segment.Span.Intersect(gap))
+			}
+			shards = append(shards, &recoverypb.ShardPlan{Shard: descriptor})
+		}
+	}
+	slices.SortFunc(shards, func(left, right *recoverypb.ShardPlan) int { return bytes.Compare(left.Shard.Start, right.Shard.Start) })
+	for _, planned := range shards {
+		if err := checkQuorum(plan, planned.Shard); err != nil {
+			return err
+		}
+	}
+	plan.Shards = append(plan.Shards, shards...)
+	return nil
+}
+
+// divideSpans returns the parts of spans inside and outside of divider, each in order.
+func divideSpans(spans []keyspan.Span, divider keyspan.Span) (inside, outside []keyspan.Span) {
+	complement := divider.ListKeysOutside()
+	for _, span := range spans {
+		if span.Overlaps(divider) {
+			inside = append(inside, span.Intersect(divider))
+		}
+		for _, other := range complement {
+			if span.Overlaps(other) {
+				outside = append(outside, span.Intersect(other))
+			}
+		}
+	}
+	return inside, outside
+}
+
+// restrictShard limits parent to spans, the first of which has its start key. Newer shards hold its other keys, because
+// its log has lost their splits. It returns parent, and a new shard for each further span.
+func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Span) []*recoverypb.ShardPlan {
+	shards, split := []*recoverypb.ShardPlan{parent}, &shardpb.Split{Generation: parent.Shard.Generation, IsPlanned: true}
+	for index, span := range spans {
+		if index > 0 {
+			split.Keys, split.ShardIds = append(split.Keys, span.Start), append(split.ShardIds, plan.NextShardId)
+			plan.NextShardId++
+		}
+		if !bytes.Equal(span.End, parent.Shard.End) {
+			split.Keys, split.ShardIds = append(split.Keys, span.End), append(split.ShardIds, 0)
+		}
+	}
+	if len(split.Keys) == 0 {
+		return shards
+	}
+	change := &recoverypb.Change{Command: &shardpb.Command{Kind: &shardpb.Command_Split{Split: split}}}
+	projected := projectChanges(parent.Shard, []*recoverypb.Change{change}, 0)
+	parent.Shard, parent.Split = projected.descriptor, split
+	for _, child := range projected.children {
+		shards = append(shards, &recoverypb.ShardPlan{
+			Shard: child.Shard, UsableEntry: initialEntry, LastEntry: initialEntry,
+			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges,
+		})
+	}
+	return shards
+}
+
+func checkQuorum(plan *Plan, descriptor *pb.ShardDescriptor) error {
+	if descriptor.HasQuorum(func(id identity.ReplicaID) bool { return plan.FindMember(id.GetNode()) != nil }) {
+		return nil
+	}
+	var missingIDs []identity.NodeID
+	for _, member := range descriptor.Replicas {
+		if member.IsVoter() && plan.FindMember(member.GetNode()) == nil {
+			missingIDs = append(missingIDs, member.GetNode())
+		}
+	}
+	return fmt.Errorf("%w: shard %d has no quorum without nodes %v; start them", ErrNoQuorum, descriptor.Id, missingIDs)
+}
+
+// ValidateRequest returns an error for a request that a node must not store.
+func ValidateRequest(request *Request) error {
+	plan := request.Plan
+	switch {
+	case request.Freeze && request.Unfreeze, plan != nil && (request.Freeze || request.Unfreeze):
+		return errors.New("expected at most one of freeze, unfreeze and plan")
+	case plan == nil:
+		return nil
+	case plan.PredecessorId != request.ClusterId || plan.SuccessorId == 0 || plan.SuccessorId == plan.PredecessorId:
+		return fmt.Errorf("the plan leads from cluster %d to %d, expected a new successor of %d", plan.PredecessorId, plan.SuccessorId, request.ClusterId)
+	case len(plan.Shards) < 2 || !isDirectory(plan.Shards[0].Shard):
+		return fmt.Errorf("the plan has %d shards, expected the directory and then at least one data shard", len(plan.Shards))
+	}
+	var start []byte
+	for index, planned := range plan.Shards[1:] {
+		span := planned.Shard.GetKeySpan()
+		if planned.Shard == nil || span.IsEmpty() || !bytes.Equal(span.Start, start) || span.IsUnbounded() != (index == len(plan.Shards)-2) {
+			return fmt.Errorf("data shard %d of the plan has the span %s, expected one that continues at %q", index, span, start)
+		}
+		start = span.End
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+// Package recoverypb holds the messages of a recovery, and the rules that a stored plan implies.
+package recoverypb
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Compare orders two log ends as Raft's elections do. Nil is below every entry.
+func (position *Position) Compare(other *Position) int {
+	return cmp.Or(cmp.Compare(position.GetTerm(), other.GetTerm()), cmp.Compare(position.GetIndex(), other.GetIndex()))
+}
+
+// GetPosition returns the entry at index. Its term is zero if the log lacks it.
+func (log *Log) GetPosition(index uint64) *Position {
+	position := &Position{Index: index}
+	for _, start := range log.TermStarts {
+		if start.Index <= index && index <= log.LastIndex {
+			position.Term = start.Term
+		}
+	}
+	return position
+}
+
+// GetLastEntry returns the end of the log.
+func (log *Log) GetLastEntry() *Position { return log.GetPosition(log.LastIndex) }
+
+// GetNode returns the node that has the log.
+func (log *Log) GetNode() identity.NodeID { return identity.ReplicaID(log.ReplicaId).GetNode() }
+
+// GetClusterID returns the node's cluster, or zero if it has none or report is nil.
+func (report *Report) GetClusterID() uint64 {
+	if ids := report.GetClusterIds(); len(ids) > 0 {
+		return ids[len(ids)-1]
+	}
+	return 0
+}
+
+// FindMember returns the member with the ID node, or nil. plan may be nil.
+func (plan *Plan) FindMember(node identity.NodeID) *Member {
+	index, isFound := slices.BinarySearchFunc(plan.GetMembers(), uint32(node), func(member *Member, id uint32) int {
+		return cmp.Compare(member.NodeId, id)
+	})
+	if !isFound {
+		return nil
+	}
+	return plan.Members[index]
+}
+
+// IsExcluded reports whether node was left in a predecessor. It has then neither voted nor acknowledged an entry in
+// the successor, and never will. plan may be nil.
+func (plan *Plan) IsExcluded(node identity.NodeID) bool {
+	return uint32(node) < plan.GetNextNodeId() && plan.FindMember(node) == nil
+}
+
+// FindShard returns the plan of descriptor's shard, or nil if the successor has created it. plan may be nil.
+func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
+	if plan == nil {
+		return nil
+	}
+	if descriptor.GetShardID() == identity.DirectoryShardID {
+		return plan.Shards[0]
+	}
+	shards := plan.Shards[1:]
+	index, isFound := sort.Find(len(shards), func(index int) int { return bytes.Compare(descriptor.GetStart(), shards[index].Shard.Start) })
+	if !isFound || shards[index].Shard.Id != descriptor.GetId() {
+		return nil
+	}
+	return shards[index]
+}
+
+// GetFirstLeaderEntry returns the entry that each leader of the successor has. A replica with an older log is no candidate.
+func (shard *ShardPlan) GetFirstLeaderEntry() *Position {
+	switch {
+	case shard == nil:
+		return nil
+	case shard.LastEntry == nil:
+		return &Position{Term: ^uint64(0)}
+	case shard.Split != nil:
+		return &Position{Term: shard.LastEntry.Term, Index: shard.LastEntry.Index + 1}
+	}
+	return shard.LastEntry
+}
