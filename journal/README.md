@@ -142,13 +142,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](bug-hold-blocks-full-disk.md) | open |
 | [An import counts a restored copy as present, and another import then deletes it](bug-import-skips-restored-copy.md) | open |
-| [A third node is refused by a follower with two addresses in `--join`](bug-join-refused.md) | open |
+| [A third node is refused by a follower with two addresses in `--join`](bug-join-refused.md) | fixed |
 | [A node that lost its manifest does not rebuild a replica that fits on its disk](bug-kept-log-blocks-rebuild.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
-| [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | open |
-| [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
-| [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | open |
+| [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | fixed |
+| [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | fixed |
+| [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | fixed |
 | [During an upgrade from `128b67c`, `import` restores point-deleted rows](bug-mixed-import-restores-deleted.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | open |
@@ -164,7 +164,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
-| [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | open |
+| [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | fixed |
 | [A live row that an import's undo restores survives a purge with an earlier cutoff](bug-undo-renews-restored-rows.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
 | [A backup brought back the rows that an import had undone](bug-backup-restores-undone-rows.md) | partly fixed |
@@ -173,7 +173,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
 | [A purge among very compressible rows frees no space](bug-compressible-rows-hide-garbage.md) | partly fixed |
 | [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
-| [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | partly fixed |
+| [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | partly fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |

@@ -1,6 +1,9 @@
 # Disks from when a cluster had one or two nodes served again after it had grown
 
-State: partly fixed
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestBackupsFromBeforeAGrowthDoNotStart` and `TestClusterOfOneNodeAdmitsNoOtherWithAnyJoinList`.
 
 - **Found by** a model tester of erasure, on real processes. `c2d327b` has it too.
 - **Symptom.** A cluster of one node was backed up and grown to five. That disk was restored after a reboot. A latest read returned a purged row,

@@ -1,6 +1,9 @@
 # A third node is refused by a follower with two addresses in `--join`
 
-State: open
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestUpgradedPairAdmitsAThirdNodeThroughItsFollower`.
 
 - **Found by** a model tester of the fixes for small clusters, on real processes.
 - **Symptom.** Node 1 listed two addresses, and node 2 another number, which [permits a growth](bug-shards-stay-at-two.md). Node 3 listed only node 1. It was refused while node 2 led the directory

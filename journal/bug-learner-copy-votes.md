@@ -1,6 +1,9 @@
 # Two old disks serve if one is a copy of the first learner
 
-State: open
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestDisksFromEachStepOfAMoveCompleteNoFormerQuorum` and `TestBackupsFromBeforeAGrowthDoNotStart`.
 
 - **Found by** a model tester of the fixes for small clusters, on real processes.
 - **Symptom.** A founder had two addresses in `--join`, node 2 had five, and the cluster grew to five nodes. Both disks were restored and rebooted while the other nodes were paused:

@@ -1,6 +1,9 @@
 # The copy that a moved sole node left behind serves after its cluster has grown
 
-State: open
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestDiskWithFewerVotersThanTheReplicationFactorDoesNotStart`.
 
 - **Found by** a model tester of [the fix for former sole voters](bug-former-sole-voter-serves.md), on real processes. `b80e273` has it too.
 - **Symptom.** A sole node's directory moved to another machine, and the cluster grew to five. The old machine, which had not rebooted, then started with five addresses.

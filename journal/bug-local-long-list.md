@@ -1,6 +1,9 @@
 # `local start` times out after an upgrade and a reboot if the shards had not grown
 
-State: open
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestSmallGoldenClustersOpenAfterAConfirmation`.
 
 - **Found by** a model tester of the fixes for small clusters, on real processes.
 - **Symptom.** `128b67c` or `b80e273` ran `local start --nodes 1`, then `--nodes` 2, 3 or 5, and `local stop` at once. After a reboot and the upgrade, `local start` timed out and killed its nodes

@@ -1,6 +1,9 @@
 # Two old disks and a founder that missed a growth serve as a cluster of three
 
-State: open
+State: fixed
+
+**Fix.** [Shards no longer gain voters](replication-factor.md), and the length of `--join` decides nothing. The rest of this entry describes the earlier design.
+Regression tests: `TestOldDisksAndAFounderThatMissedItsRepairElectNoLeader` and `TestDiskWithFewerVotersThanTheReplicationFactorDoesNotStart`.
 
 - **Found by** a model tester of [the fix for former sole voters](bug-former-sole-voter-serves.md), on real processes. `128b67c` and `b80e273` have it too.
 - **Symptom.** Founders 1 and 2 of three were backed up, and founder 3 went down. The cluster grew to five running voters. Both backups were restored after a reboot,

@@ -12,7 +12,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A named purge with a seal is reported as denied although an earlier attempt has claimed its name. | `/client/` |
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
 | After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
-| Copies of a disk from a joint configuration, or from a growth behind a partition, complete a former quorum. | `replica/small_shards.go` |
 
 ## Could crash, hang or break another promise
 

@@ -21,13 +21,14 @@ const (
 // CreateCluster tries the endpoints in turn until every founder is reachable, and creates their cluster. It reads the
 // founders' tokens once, so that no later attempt applies to other data directories. onRetry receives the error of
 // each attempt that is repeated, and ends the call if it returns one.
-func CreateCluster(ctx context.Context, endpoints []grpc.ClientConnInterface, onRetry func(error) error) (identity.ClusterID, error) {
+func CreateCluster(ctx context.Context, endpoints []grpc.ClientConnInterface, replicationFactor int,
+	onRetry func(error) error) (identity.ClusterID, error) {
 	var tokens []string
 	tryEndpoint := func(client pb.FormationClient) (*pb.CreateClusterResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		if tokens == nil {
-			founders, err := client.GetFounders(ctx, &pb.GetFoundersRequest{})
+			founders, err := client.GetFounders(ctx, &pb.GetFoundersRequest{ReplicationFactor: uint32(replicationFactor)})
 			if err != nil {
 				return nil, err
 			}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wilvane/tidemark/internal/placement"
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 const maxImbalance = 1.25
 
 func runGrow(harness *Harness) {
-	config := harness.newFleetConfig(placement.ReplicationFactor, 10_000)
+	config := harness.newFleetConfig(pb.DefaultReplicationFactor, 10_000)
 	harness.StartClusterWithLoad(config)
 	window := harness.Runner.StartWindow()
 	harness.checkBalance()

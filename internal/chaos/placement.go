@@ -71,7 +71,7 @@ func (harness *Harness) waitUntilReplicated(zoneLimit int) time.Duration {
 					return fmt.Errorf("shard %d is on nodes %v, and node %d is down or its zone has too many", shard.Route.Shard.Id, voters, voter)
 				}
 			}
-			if !shard.IsAvailable || len(voters) != placement.ReplicationFactor {
+			if !shard.IsAvailable || len(voters) != pb.DefaultReplicationFactor {
 				return fmt.Errorf("shard %d on nodes %v: %s", shard.Route.Shard.Id, voters, shard.Explanation)
 			}
 		}

@@ -51,7 +51,9 @@ func TestGoldenDirectories(t *testing.T) {
 			require.NotEmpty(t, checks)
 
 			reserveGoldenCluster(t, directory)
-			cluster := localtest.StartCluster(t, getGoldenOptions(directory))
+			options := getGoldenOptions(directory)
+			options.ConfirmsReplicas = true
+			cluster := localtest.StartCluster(t, options)
 			runner := newCommandRunner(t, cluster)
 			runChecks := func() {
 				for _, check := range checks {

@@ -21,17 +21,24 @@ import (
 func init() { registerCommand(groupRun, newInitCommand) }
 
 func newInitCommand(app *app) *cobra.Command {
-	return &cobra.Command{
+	var replicationFactor int
+	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a new, empty cluster from nodes that have started",
-		Long: `Create a new, empty cluster from the first five nodes in the --join of a node at --endpoints.
-The command waits for up to --timeout until all of those run, and then until they serve. It refuses if one
-belongs to a cluster.
+		Long: `Create a new, empty cluster from the nodes in the --join of a node at --endpoints.
+The command waits for up to --timeout until the first five run, and then until the cluster serves. It refuses
+if one belongs to a cluster.
+
+--replicas is the number of voters of every shard, and never changes. A shard tolerates the loss of two nodes
+with 5, of one with 3, and of none with 1. A cluster with --replicas 1 admits no second node.
 
 Run it once, and never from a script that runs again. Nodes that have lost their disks look like new
 ones, and join their cluster without this command.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := pb.ValidateReplicationFactor("--replicas", replicationFactor); err != nil {
+				return err
+			}
 			channels, err := app.openChannels()
 			if err != nil {
 				return err
@@ -43,7 +50,7 @@ ones, and join their cluster without this command.`,
 			ctx, cancel := app.newRequestContext(command.Context())
 			defer cancel()
 			reported := map[string]bool{}
-			clusterID, err := bootstrap.CreateCluster(ctx, endpoints, func(cause error) error {
+			clusterID, err := bootstrap.CreateCluster(ctx, endpoints, replicationFactor, func(cause error) error {
 				if reason := describeError(cause); !reported[reason] {
 					reported[reason] = true
 					app.printProgress("Not created yet: %s", reason)
@@ -65,6 +72,8 @@ ones, and join their cluster without this command.`,
 			return app.printResult(record, func(writer io.Writer) { fmt.Fprintf(writer, "Created cluster %d.\n", clusterID) })
 		},
 	}
+	command.Flags().IntVar(&replicationFactor, "replicas", pb.DefaultReplicationFactor, "the replication factor: 1, 3 or 5")
+	return command
 }
 
 // waitUntilReplicated waits until every voter of every shard is verified. Until then, one crash can stop a new cluster.

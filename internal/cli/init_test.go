@@ -20,16 +20,17 @@ func TestInitNeedsAnAdminAndEveryFounder(t *testing.T) {
 	for _, arguments := range [][]string{{"create-ca"}, {"create-node", "127.0.0.1"}, {"create-client", "admin"}, {"create-client", "app"}} {
 		runner.requireExit(exitSuccess, append([]string{"cert"}, arguments...)...)
 	}
-	cluster, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: 2, MemoryBytes: 2 * 256 << 20, CertsDirectory: certsDirectory})
+	cluster, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: 3, MemoryBytes: 3 * 256 << 20, CertsDirectory: certsDirectory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
 	runner.globalArguments = append(runner.globalArguments, "--endpoints", cluster.Nodes[1].Address)
 
 	require.NoError(t, cluster.StartProcess(cluster.Nodes[1]))
+	require.NoError(t, cluster.StartProcess(cluster.Nodes[2]))
 	runner.requireExit(exitPermissionDenied, "init", "--user", "app", "--timeout", "2m")
-	runner.requireExit(exitUnavailable, "init", "--timeout", "200ms")
+	runner.requireExit(exitUnavailable, "init", "--replicas", "3", "--timeout", "200ms")
 	require.NoError(t, cluster.StartProcess(cluster.Nodes[0]))
-	require.Contains(t, runner.requireExit(exitSuccess, "init", "--timeout", "2m").stdout, "Created cluster")
+	require.Contains(t, runner.requireExit(exitSuccess, "init", "--replicas", "3", "--timeout", "2m").stdout, "Created cluster")
 
 	require.NoError(t, cluster.WaitUntilReady(t.Context(), cluster.Nodes...))
 	runner.requireExit(exitSuccess, "put", "key", "value")
@@ -65,7 +66,7 @@ func TestClusterSurvivesACrashRightAfterInit(t *testing.T) {
 		require.NoError(t, cluster.StartProcess(node))
 	}
 	runner := commandRunner{t, []string{"--endpoints", strings.Join(cluster.GetEndpoints(), ","), "--timeout", "2m"}}
-	runner.requireExit(exitSuccess, "init")
+	runner.requireExit(exitSuccess, "init", "--replicas", "3")
 	require.NoError(t, cluster.Nodes[0].Kill())
 	runner.requireExit(exitSuccess, "put", "key", "value")
 }

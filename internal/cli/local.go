@@ -38,7 +38,8 @@ func newLocalStartCommand(app *app) *cobra.Command {
 		Long: `Start a cluster in the background, and return once it serves.
 
 Run again on the same directory, it starts the nodes that are down, and adds nodes if --nodes has
-grown. Settings are remembered; a changed one applies to each node at its next start.`,
+grown. A cluster of one node admits no other. Settings are remembered;
+a changed one applies to each node at its next start.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.SplitKeys, err = splits.getKeys(app); err != nil {
@@ -91,6 +92,10 @@ grown. Settings are remembered; a changed one applies to each node at its next s
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "the `directory` for the nodes' data and logs (required)")
 	flags.IntVar(&options.NodeCount, "nodes", local.DefaultNodeCount, "the number of nodes")
+	flags.IntVar(&options.ReplicationFactor, "replicas", 0,
+		"the replication factor of a new cluster: 1, 3 or 5 (default: the highest that --nodes permits)")
+	flags.BoolVar(&options.ConfirmsReplicas, "confirm-replicas", false,
+		"confirm once that a cluster of an earlier release keeps fewer than five voters")
 	flags.IntVar(&options.BasePort, "base-port", defaultPort, "the port of the first node, which the others follow; 0 picks free ports")
 	flags.IntVar(&options.ZoneCount, "zones", 0, "spread the nodes of a new cluster over this many zones")
 	flags.Var((*sizeFlag)(&options.MemoryBytes), "memory", "the memory that the nodes share (default: half of the machine's)")

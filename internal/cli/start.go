@@ -95,7 +95,7 @@ func newStartCommand(app *app) *cobra.Command {
 
 Give every node the same --join: the addresses of the cluster's first five nodes. A node never creates
 a cluster by itself: run "tidemark init" once all five run. Every other node joins that cluster.
-A cluster of one or two nodes lists exactly those, and admits no other until they restart with a longer list.
+A smaller cluster lists all its nodes, and needs "tidemark init --replicas 3" or "--replicas 1".
 
 Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of the --config file
 (data-dir). A flag overrides the environment, which overrides the file.`,

@@ -124,7 +124,8 @@ func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
 		isTooLarge := uint64(replica.Bytes) > tuning.SplitBytes || (!tuning.DisableBalancing &&
-			placement.IsTooLargeToBalance(uint64(replica.Bytes), balancer.clusterLoad.GetMeanBytes(), int(balancer.clusterLoad.GetNodeCount())))
+			placement.IsTooLargeToBalance(uint64(replica.Bytes), balancer.clusterLoad.GetMeanBytes(),
+				int(balancer.clusterLoad.GetNodeCount()), replica.Descriptor.CountVoters()))
 		if _, mustWait := balancer.nextSizeSplitTimes[shardID]; !isTooLarge || mustWait || len(balancer.splitting) >= maxActiveSplitCount {
 			continue
 		}

@@ -48,15 +48,17 @@ type testCluster struct {
 	world  *simenv.World
 	tuning directory.Tuning
 	nodes  []*testNode
+
+	replicationFactor int
 }
 
 func getZone(index int) string { return fmt.Sprint("zone-", index%zoneCount) }
 
 func newTestCluster(t *testing.T, nodeCount int, tuning directory.Tuning) *testCluster {
 	t.Parallel()
-	cluster := &testCluster{t: t, world: simenv.NewWorld(1), tuning: tuning}
+	cluster := &testCluster{t: t, world: simenv.NewWorld(1), tuning: tuning, replicationFactor: min(nodeCount, pb.DefaultReplicationFactor)}
 	founding := &directory.Founding{ClusterId: 77}
-	for index := range min(nodeCount, placement.ReplicationFactor) {
+	for index := range cluster.replicationFactor {
 		founding.Founders = append(founding.Founders, &directory.Founder{
 			NodeId: uint32(index + 1), Token: fmt.Sprint("token-", index), Address: fmt.Sprint("address-", index), Zone: getZone(index),
 		})
@@ -82,7 +84,7 @@ func (cluster *testCluster) createNode(founding *directory.Founding, seed *direc
 	created.config = node.Config{
 		Identity: node.Identity{ClusterID: 77, NodeID: created.id}, Founding: founding, Seed: seed, Zone: getZone(index),
 		DataDirectory: "data", Budgets: &budgets, History: testHistory, ErasureDeadline: erasureDeadline, Tuning: cluster.tuning,
-		FS: created.disk, Witness: &raftlog.MemoryWitness{}, Logger: cluster.newLogger(created.id), JoinAddressCount: len(founding.GetFounders()),
+		FS: created.disk, Witness: &raftlog.MemoryWitness{}, Logger: cluster.newLogger(created.id),
 		OnFailure: func(err error) {
 			created.failure = err
 			created.process.Kill()
@@ -295,7 +297,7 @@ func (cluster *testCluster) isFullyReplicated(zoneLimit int) bool {
 				return false
 			}
 		}
-		if len(descriptor.Replicas) != placement.ReplicationFactor {
+		if len(descriptor.Replicas) != cluster.replicationFactor {
 			return false
 		}
 	}

@@ -81,7 +81,7 @@ func (mover *mover) runTick() {
 	if mover.preSplit != nil && now > mover.preSplit.requestTime+preSplitTimeout {
 		mover.preSplit = nil
 	}
-	if !mover.isPlanning && mover.hasAllReports() && !mover.isCountingNodes() && (now >= mover.nextPlanTime || mover.preSplit.isRunning()) {
+	if !mover.isPlanning && mover.hasAllReports() && (now >= mover.nextPlanTime || mover.preSplit.isRunning()) {
 		mover.startPlan(now)
 	}
 }
@@ -100,14 +100,11 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsLeaving: !IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
 			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
 		}
-		nodes[index].IsDestroyed = record.State == pb.NodeState_NODE_STATE_DESTROYED
 		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true
 		}
 	}
-	topology := placement.NewTopology(nodes)
-	topology.IsSmall = mover.catalog.getCluster().GetIsSmall()
-	return topology
+	return placement.NewTopology(nodes, mover.getReplicationFactor())
 }
 
 func (mover *mover) getLeader(shardID identity.ShardID) identity.NodeID {
@@ -210,11 +207,7 @@ func (mover *mover) advanceMove(shardID identity.ShardID) {
 		mover.nextPlanTime = 0
 		return
 	}
-	order := &directorypb.ShardOrder{AddNodeId: uint32(step.Add), ReplacesId: uint64(step.Replaces)}
-	if step.Add == 0 {
-		order = &directorypb.ShardOrder{RemoveReplicaId: uint64(step.Replaces)}
-	}
-	mover.sendOrder(descriptor, order)
+	mover.sendOrder(descriptor, &directorypb.ShardOrder{AddNodeId: uint32(step.Add), ReplacesId: uint64(step.Replaces)})
 }
 
 // sendOrder makes one attempt, unless an order for the same descriptor may still take effect.

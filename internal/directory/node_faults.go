@@ -6,7 +6,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
-	"github.com/wilvane/tidemark/internal/placement"
 )
 
 // recoveryDivisor is the ratio of the repair delay to the time without a fault that ends a node's faultPeriod.
@@ -70,5 +69,5 @@ func (service *service) needsReplacement(id identity.NodeID, hasLostCopysets boo
 		}
 	}
 	// A zone whose nodes are all slow is distant, and its replicas still protect against the loss of another.
-	return otherCount >= placement.ReplicationFactor && (hasHealthyNeighbor || state.faults.hasRestarted && !state.summary.IsDegraded)
+	return otherCount >= service.getReplicationFactor() && (hasHealthyNeighbor || state.faults.hasRestarted && !state.summary.IsDegraded)
 }

@@ -82,8 +82,6 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		done(newInvalidError("node %d is not active, and cannot receive a replica", order.AddNodeId))
 	case order.AddNodeId != 0:
 		options.Store.AddReplica(shardID, order.Generation, identity.NodeID(order.AddNodeId), identity.ReplicaID(order.ReplacesId), done)
-	case order.RemoveReplicaId != 0:
-		options.Store.RemoveVoter(shardID, identity.ReplicaID(order.RemoveReplicaId), done)
 	case order.CancelMove:
 		options.Store.CancelMove(shardID)
 		done(nil)

@@ -123,17 +123,24 @@ func TestPreSplitContinuesUnderANewDirectoryLeader(t *testing.T) {
 	require.Equal(t, moveCount, cluster.sumStats(getMoveCount), "a new leader keeps the copysets")
 }
 
-func TestSmallClusterGrowsToFiveVoters(t *testing.T) {
-	cluster := newTestCluster(t, 1, directory.Tuning{})
+func TestClusterOfThreeAddsNodesAndKeepsThreeVoters(t *testing.T) {
+	cluster := newTestCluster(t, 3, directory.Tuning{RepairDelay: 20 * time.Second})
 	cluster.writeRows(10)
-	founder := cluster.nodes[0]
-	cluster.killNodes(founder)
-	founder.config.JoinAddressCount = placement.ReplicationFactor
-	require.NoError(t, cluster.startNode(founder))
-	cluster.addNodes(5)
-	cluster.waitUntil("each shard has five voters", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
-	cluster.killNodes(cluster.nodes[0])
+	cluster.addNodes(3)
+	for _, founder := range cluster.nodes[:3] {
+		cluster.killNodes(founder)
+		cluster.waitUntil("each shard has three live voters", 2*time.Minute, func() bool { return cluster.isFullyReplicated(1) })
+	}
 	cluster.requireRows(cluster.nodes[5], 10)
+}
+
+func TestClusterOfOneAdmitsNoSecondNode(t *testing.T) {
+	cluster := newTestCluster(t, 1, directory.Tuning{})
+	_, failure := await(cluster, cluster.nodes[0], func(done func(*directory.Registration, *pb.Error)) {
+		cluster.nodes[0].Directory.Register("token-1", "address-1", "", directory.CurrentVersion, done)
+	})
+	require.Contains(t, failure.GetMessage(), "admits no second node")
+	require.Len(t, cluster.nodes[0].Directory.ListNodes(), 1)
 }
 
 func TestRepairWaitsForTheDelay(t *testing.T) {

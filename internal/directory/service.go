@@ -42,7 +42,6 @@ type service struct {
 	// clusterRowTimestamp is zero if the shard has no rows yet.
 	clusterRowTimestamp uint64
 	nodesByToken        map[string]identity.NodeID
-	registrationTime    time.Duration
 	queue               []operation
 	isWriting           bool
 	clientID, sequence  uint64
@@ -203,7 +202,6 @@ func (service *service) runTick() {
 	service.advanceErasure()
 	service.finishDecommissions()
 	service.forgetReplacedDisks()
-	service.recordFiveNodes()
 	service.mover.runTick()
 }
 

@@ -4,7 +4,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/placement"
 )
 
 func (service *service) registerNode(transaction *transaction, request *directorypb.NodeRecord) *directorypb.ServiceResponse {
@@ -17,47 +16,20 @@ func (service *service) registerNode(transaction *transaction, request *director
 	}
 	// The index may run ahead of the commit, because a failed write ends the service.
 	id, isRegistered := service.nodesByToken[request.Token]
+	if !isRegistered && service.getReplicationFactor() == 1 {
+		return &directorypb.ServiceResponse{Error: newInvalidError(
+			"the cluster has replication factor 1, and admits no second node; export its rows, and import them into a new cluster")}
+	}
 	if !isRegistered {
 		cluster := transaction.editCluster()
 		id = identity.NodeID(cluster.NextNodeId)
 		cluster.NextNodeId++
-		cluster.IsSmall = cluster.IsSmall || len(transaction.listNodes()) == placement.ReplicationFactor-1
-		service.registrationTime = service.options.Loop.GetMonotonicTime()
 		service.nodesByToken[request.Token] = id
 		transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{
 			Id: uint32(id), Token: request.Token, Address: request.Address, Zone: request.Zone, MaxVersion: request.MaxVersion,
 		}})
 	}
 	return &directorypb.ServiceResponse{NodeId: uint32(id)}
-}
-
-// hasFiveNodes tells a cluster that has grown to five nodes from one of four that has replaced a disk. A node that
-// reports after the latest registration existed at it.
-func (service *service) hasFiveNodes() bool {
-	nodeCount := 0
-	for _, state := range service.nodes {
-		if state.summary != nil && state.reportTime > service.registrationTime {
-			nodeCount++
-		}
-	}
-	return nodeCount >= placement.ReplicationFactor
-}
-
-func (service *service) recordFiveNodes() {
-	if service.catalog.getCluster().GetIsSmall() && service.hasFiveNodes() {
-		service.update(func(transaction *transaction) {
-			if transaction.getCluster().IsSmall {
-				transaction.editCluster().IsSmall = false
-			}
-		})
-	}
-}
-
-// isCountingNodes holds until every running node has had its turn to report after a registration, and the result is stored.
-// A fifth voter waits for that, because the next service may not see five nodes.
-func (service *service) isCountingNodes() bool {
-	endTime := service.registrationTime + service.getReportTimeout()/2
-	return service.catalog.getCluster().GetIsSmall() && (service.options.Loop.GetMonotonicTime() < endTime || service.hasFiveNodes())
 }
 
 func (service *service) setNodeState(transaction *transaction, request *pb.SetNodeStateRequest) *pb.Error {
@@ -104,8 +76,14 @@ func (service *service) checkDecommission(transaction *transaction, id identity.
 			remainingCount++
 		}
 	}
-	// A decommission replaces each voter, so a cluster of fewer than five nodes keeps its size.
-	requiredCount := len(placement.GetVoters(service.directory.options.Store.GetRoute(identity.DirectoryShardID).GetShard()))
+	requiredCount := 0
+	for _, descriptor := range service.listDescriptors() {
+		if descriptor.CountVoters() == 1 && descriptor.FindReplica(id).IsVoter() {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+				"node %d is the single voter of shard %d, which cannot move", id, descriptor.Id)
+		}
+		requiredCount = max(requiredCount, descriptor.CountVoters())
+	}
 	if remainingCount < requiredCount {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 			"without node %d, %d active nodes are reachable, and each shard needs %d: add a node first", id, remainingCount, requiredCount)

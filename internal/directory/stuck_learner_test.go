@@ -53,7 +53,7 @@ func (cluster *testCluster) requireRepairWithout(excluded ...*testNode) {
 		descriptor := cluster.listDescriptors()[1]
 		return !placement.IsChanging(descriptor) && !slices.ContainsFunc(excluded, func(target *testNode) bool { return descriptor.FindReplica(target.id) != nil })
 	})
-	require.Len(cluster.t, cluster.listDescriptors()[1].Replicas, placement.ReplicationFactor)
+	require.Len(cluster.t, cluster.listDescriptors()[1].Replicas, pb.DefaultReplicationFactor)
 }
 
 func TestRepairLeavesALearnerWhoseDiskFills(t *testing.T) {

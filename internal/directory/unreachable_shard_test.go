@@ -14,9 +14,9 @@ import (
 )
 
 func TestCrossShardWriteCompletesWithoutALinkFromItsHomeToAnyReplicaOfAParticipant(t *testing.T) {
-	cluster := newTestCluster(t, 2*placement.ReplicationFactor, directory.Tuning{DisableBalancing: true})
+	cluster := newTestCluster(t, 2*pb.DefaultReplicationFactor, directory.Tuning{DisableBalancing: true})
 	cluster.preSplit(2)
-	groups := [][]*testNode{cluster.nodes[:placement.ReplicationFactor], cluster.nodes[placement.ReplicationFactor:]}
+	groups := [][]*testNode{cluster.nodes[:pb.DefaultReplicationFactor], cluster.nodes[pb.DefaultReplicationFactor:]}
 	for index, group := range groups {
 		cluster.moveShard(index+1, group)
 	}

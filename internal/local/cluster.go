@@ -19,6 +19,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -28,12 +29,9 @@ const (
 	// DefaultNodeCount is the size of a new cluster whose options name none.
 	DefaultNodeCount = 5
 
-	founderCount  = 5
 	stateFileName = "cluster.json"
 	splitFileName = "split-keys.txt"
 	formatVersion = 1
-	// maxFixedNodeCount is the length of the longest --join that admits no other node.
-	maxFixedNodeCount = 2
 )
 
 // Options describes a cluster. For an existing cluster, zero values keep the stored ones.
@@ -42,6 +40,10 @@ type Options struct {
 	Directory string
 	// NodeCount may exceed the size of an existing cluster, which adds nodes.
 	NodeCount int
+	// ReplicationFactor is that of a new cluster. If zero, it is the highest that NodeCount permits.
+	ReplicationFactor int
+	// ConfirmsReplicas lets the data directories of an earlier release open with fewer than five voters.
+	ConfirmsReplicas bool
 	// BasePort is the first of consecutive ports. If zero, each node gets a free port.
 	BasePort int
 	// ZoneCount spreads the nodes over zone-1, zone-2 and so on, in turn.
@@ -72,7 +74,7 @@ type Process struct {
 // Cluster is a set of nodes, running or not. Calls for different nodes may be concurrent;
 // Open and AddNodes may not run beside any other call.
 type Cluster struct {
-	// Nodes are in order of creation. The first five are the founders, with IDs 1 to 5.
+	// Nodes are in order of creation. The founders come first, with IDs from 1.
 	Nodes   []*Node
 	options Options
 	state   state
@@ -93,6 +95,8 @@ type state struct {
 	JoinAddresses  []string           `json:"join_addresses"`
 	Settings       []string           `json:"settings"`
 	Nodes          []*Node            `json:"nodes"`
+	// ReplicationFactor is zero if an earlier release created the cluster.
+	ReplicationFactor int `json:"replication_factor,omitempty"`
 }
 
 // Node is one data directory and its address.
@@ -139,6 +143,10 @@ func Open(options Options) (*Cluster, error) {
 			options.NodeCount = DefaultNodeCount
 		}
 	}
+	// An added node that has never served, as after a refusal, can be dropped again.
+	for len(cluster.Nodes) > max(options.NodeCount, 1) && cluster.Nodes[0].ID != 0 && cluster.Nodes[len(cluster.Nodes)-1].ID == 0 {
+		cluster.Nodes = cluster.Nodes[:len(cluster.Nodes)-1]
+	}
 	if options.NodeCount < len(cluster.Nodes) {
 		return nil, fmt.Errorf("the cluster in %s has %d nodes, more than the %d requested", options.Directory, len(cluster.Nodes), options.NodeCount)
 	}
@@ -155,6 +163,9 @@ func Open(options Options) (*Cluster, error) {
 	}
 	cluster.state.Settings = mergeSettings(slices.DeleteFunc(cluster.state.Settings, isRemovedSetting), options.Settings)
 	_, err = cluster.AddNodes(options.NodeCount - len(cluster.Nodes))
+	if err == nil && options.ConfirmsReplicas {
+		err = cluster.confirmReplicas()
+	}
 	return cluster, err
 }
 
@@ -192,13 +203,6 @@ func (cluster *Cluster) readState() error {
 	}
 	for _, node := range cluster.state.Nodes {
 		cluster.appendNode(node)
-	}
-	// An earlier release grew a cluster without extending a list of one or two addresses.
-	listedCount := len(cluster.state.JoinAddresses)
-	for index, node := range cluster.Nodes[:min(founderCount, len(cluster.Nodes))] {
-		if listedCount <= maxFixedNodeCount && index >= listedCount && node.ID != 0 {
-			cluster.state.JoinAddresses = cluster.GetEndpoints()[:index+1]
-		}
 	}
 	return nil
 }
@@ -238,6 +242,9 @@ func (cluster *Cluster) AddNodes(count int) ([]*Node, error) {
 	if count < 0 || first+count > MaxNodeCount {
 		return nil, fmt.Errorf("node count is %d, expected 1 to %d", first+count, MaxNodeCount)
 	}
+	if err := cluster.setReplicationFactor(first + count); err != nil {
+		return nil, err
+	}
 	ports, err := cluster.choosePorts(count)
 	if err != nil {
 		return nil, err
@@ -250,7 +257,7 @@ func (cluster *Cluster) AddNodes(count int) ([]*Node, error) {
 		cluster.appendNode(node)
 	}
 	if cluster.state.ClusterID == 0 {
-		cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(founderCount, len(cluster.Nodes))]
+		cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(pb.DefaultReplicationFactor, len(cluster.Nodes))]
 	}
 	return cluster.Nodes[first:], cluster.writeState()
 }

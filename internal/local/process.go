@@ -57,13 +57,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	isGrowing := cluster.needsLongerList(cluster.Nodes)
 	if err = cluster.StartNodes(ctx, cluster.Nodes...); err == nil {
 		err = cluster.WaitUntilAvailable(ctx)
-	}
-	if err == nil && isGrowing {
-		// With fewer voters, a reboot would need an operator. A growth that outlasts ctx continues in the running nodes.
-		_ = cluster.waitUntilReplicated(ctx, min(len(cluster.Nodes), maxFixedNodeCount+1))
 	}
 	if err != nil {
 		for _, node := range cluster.Nodes {
@@ -77,43 +72,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // StartNodes starts those of nodes that are down, and waits until all of them are ready.
-// If one of them outgrows a list of one or two --join addresses, it first restarts the cluster with a longer list.
 func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
-	if cluster.needsLongerList(nodes) {
-		if err := cluster.extendJoinAddresses(ctx); err != nil {
-			return err
-		}
-	}
-	return cluster.startReadyNodes(ctx, nodes)
-}
-
-func (cluster *Cluster) needsLongerList(nodes []*Node) bool {
-	listedCount := len(cluster.state.JoinAddresses)
-	return listedCount <= maxFixedNodeCount && slices.ContainsFunc(nodes, func(node *Node) bool {
-		return node.ID == 0 && slices.Index(cluster.Nodes, node) >= listedCount
-	})
-}
-
-// extendJoinAddresses runs the members with the short list first. Only with that list do they recover from a reboot,
-// and their witnesses then cover the restart.
-func (cluster *Cluster) extendJoinAddresses(ctx context.Context) error {
-	members := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *Node) bool {
-		return node.ID == 0 && !slices.Contains(cluster.state.JoinAddresses, node.Address)
-	})
-	if err := cluster.startReadyNodes(ctx, members); err != nil {
-		return err
-	}
-	if err := cluster.Stop(ctx); err != nil {
-		return err
-	}
-	cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(founderCount, len(cluster.Nodes))]
-	if err := cluster.writeState(); err != nil {
-		return err
-	}
-	return cluster.startReadyNodes(ctx, members)
-}
-
-func (cluster *Cluster) startReadyNodes(ctx context.Context, nodes []*Node) error {
 	for _, node := range nodes {
 		if err := cluster.StartProcess(node); err != nil {
 			return err
@@ -176,7 +135,7 @@ func (cluster *Cluster) CreateIfNew(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	clusterID, err := bootstrap.CreateCluster(ctx, []grpc.ClientConnInterface{connection}, func(error) error {
+	clusterID, err := bootstrap.CreateCluster(ctx, []grpc.ClientConnInterface{connection}, cluster.state.ReplicationFactor, func(error) error {
 		for _, node := range cluster.Nodes {
 			if err := node.GetExitError(); err != nil {
 				return err
@@ -263,22 +222,6 @@ func isDecommissioned(ctx context.Context, connection *grpc.ClientConn, nodeID u
 // WaitUntilAvailable waits until the directory and every shard have a leader, as seen from the
 // first running node.
 func (cluster *Cluster) WaitUntilAvailable(ctx context.Context) error {
-	return cluster.waitUntilReplicated(ctx, 0)
-}
-
-// hasVoters reports whether shard has minVoterCount verified voters that no move changes.
-func hasVoters(shard *pb.ShardStatus, minVoterCount int) bool {
-	var voterCount int
-	for _, member := range shard.GetRoute().GetShard().GetReplicas() {
-		if member.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && !slices.Contains(shard.UnverifiedNodeIds, uint32(member.GetNode())) {
-			voterCount++
-		}
-	}
-	return voterCount >= minVoterCount
-}
-
-// waitUntilReplicated is WaitUntilAvailable, and also waits until each shard has minVoterCount voters.
-func (cluster *Cluster) waitUntilReplicated(ctx context.Context, minVoterCount int) error {
 	index := slices.IndexFunc(cluster.Nodes, func(node *Node) bool {
 		processID, _ := node.GetProcessID()
 		return processID != 0
@@ -290,12 +233,9 @@ func (cluster *Cluster) waitUntilReplicated(ctx context.Context, minVoterCount i
 	defer connection.Close()
 	reason := "it has not answered"
 	for {
-		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{IncludeHealthyShards: minVoterCount > 0})
+		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 		if status.GetIsAvailable() && status.Directory.IsAvailable {
-			if !slices.ContainsFunc(append(status.Shards, status.Directory), func(shard *pb.ShardStatus) bool { return !hasVoters(shard, minVoterCount) }) {
-				return nil
-			}
-			reason = fmt.Sprintf("a shard has fewer than %d voters", minVoterCount)
+			return nil
 		} else if err == nil {
 			reason = fmt.Sprintf("%d of %d shards cannot serve, and the directory reports %q", status.UnavailableShardCount, status.ShardCount, status.Directory.Explanation)
 		} else if ctx.Err() == nil {

@@ -30,6 +30,8 @@ import (
 type Identity struct {
 	ClusterID identity.ClusterID
 	NodeID    identity.NodeID
+	// ReplicationFactor is the fewest voters that a shard may have.
+	ReplicationFactor int
 }
 
 // Config is a node's settings and environment.
@@ -42,8 +44,6 @@ type Config struct {
 	DataDirectory string
 	// IsInitialized is set once a Start has succeeded. The node's tables and log must then exist.
 	IsInitialized bool
-	// JoinAddressCount is described in replica.HostOptions.
-	JoinAddressCount int
 
 	// MemoryBytes is divided into the store's budgets, unless Budgets is set.
 	MemoryBytes int64
@@ -100,6 +100,9 @@ func Start(config Config) (*Node, error) {
 	if node.Store, err = store.Open(node.makeStoreOptions(config)); err != nil {
 		return nil, err
 	}
+	if err := node.Store.CheckVoterCounts(config.Identity.ReplicationFactor); err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
 	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
@@ -135,7 +138,7 @@ func Start(config Config) (*Node, error) {
 
 func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
-		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized, JoinAddressCount: config.JoinAddressCount,
+		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,

@@ -194,7 +194,8 @@ type candidateMove struct {
 // node below it. It ignores shards that are too small to reduce the deviation. isBlocked is true
 // if a move with a gain waits for budget.
 func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (best candidateMove, isBlocked bool) {
-	meanShardLoad := planner.meanLoad[deviation.dimension] * float64(planner.memberCount) / float64(ReplicationFactor*len(planner.shards))
+	meanShardLoad := planner.meanLoad[deviation.dimension] * float64(planner.memberCount) /
+		float64(planner.replicationFactor*len(planner.shards))
 	copysets := planner.plan.Copysets
 	margin := balanceMargin * math.Sqrt(max(1, float64(len(copysets))/marginCopysetCount))
 	var ownLoads []loadVector

@@ -9,9 +9,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// ReplicationFactor is the number of voters of a shard, in a cluster with that many nodes.
-const ReplicationFactor = 5
-
 // Node describes one node.
 type Node struct {
 	ID   identity.NodeID
@@ -20,8 +17,6 @@ type Node struct {
 	IsLive bool
 	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
 	IsLeaving bool
-	// IsDestroyed is true if its disk was declared destroyed.
-	IsDestroyed bool
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
 	// SpareBytes is the free space above its reserve, or zero if unknown.
@@ -52,7 +47,7 @@ type Shard struct {
 type Copyset []identity.NodeID
 
 // copysetKey is a comparable Copyset.
-type copysetKey [ReplicationFactor]identity.NodeID
+type copysetKey [pb.DefaultReplicationFactor]identity.NodeID
 
 func (copyset Copyset) getKey() (key copysetKey) {
 	copy(key[:], copyset)
@@ -90,7 +85,7 @@ func (copyset Copyset) countMissing(other Copyset) int {
 
 // GetVoters returns the nodes of the descriptor's voters; in a joint configuration, of the new half.
 func GetVoters(descriptor *pb.ShardDescriptor) Copyset {
-	voters := make(Copyset, 0, ReplicationFactor)
+	voters := make(Copyset, 0, pb.DefaultReplicationFactor)
 	for _, replica := range descriptor.Replicas {
 		if replica.IsVoter() && replica.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING {
 			voters = append(voters, replica.GetNode())
@@ -109,21 +104,20 @@ func IsChanging(descriptor *pb.ShardDescriptor) bool {
 
 // Topology is an immutable index of the nodes.
 type Topology struct {
-	// IsSmall is true if five nodes have never run together.
-	IsSmall bool
-
-	nodes []Node
+	// replicationFactor is the size of a complete copyset. No shard has more voters.
+	replicationFactor int
+	nodes             []Node
 	// nodesByID is a map, because a recovery of the directory skips up to a million IDs.
 	nodesByID map[identity.NodeID]Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
-	// zoneLimit is the most replicas of one shard in one zone: 2, unless the zones are too few or too small.
+	// zoneLimit is the most replicas of one shard in one zone: a minority, unless the zones are too few or too small.
 	zoneLimit int
 }
 
 // NewTopology indexes nodes, which are in ID order.
-func NewTopology(nodes []Node) *Topology {
-	topology := &Topology{nodes: nodes, nodesByID: make(map[identity.NodeID]Node, len(nodes))}
+func NewTopology(nodes []Node, replicationFactor int) *Topology {
+	topology := &Topology{replicationFactor: replicationFactor, nodes: nodes, nodesByID: make(map[identity.NodeID]Node, len(nodes))}
 	zoneSizes := map[string]int{}
 	for _, node := range nodes {
 		topology.nodesByID[node.ID] = node
@@ -132,7 +126,7 @@ func NewTopology(nodes []Node) *Topology {
 			zoneSizes[node.Zone]++
 		}
 	}
-	for topology.zoneLimit = ReplicationFactor / 2; ; topology.zoneLimit++ {
+	for topology.zoneLimit = replicationFactor / 2; ; topology.zoneLimit++ {
 		capacity := 0
 		for _, size := range zoneSizes {
 			capacity += min(size, topology.zoneLimit)
@@ -148,7 +142,15 @@ func (topology *Topology) GetNode(id identity.NodeID) Node {
 	return topology.nodesByID[id]
 }
 
-func (topology *Topology) getCopysetSize() int { return min(ReplicationFactor, topology.memberCount) }
+func (topology *Topology) getCopysetSize() int {
+	return min(topology.replicationFactor, topology.memberCount)
+}
+
+// usesCopysets reports whether a shard with voters can move to a copyset. A single voter never moves. An upgrade during
+// a growth can also leave shards that are smaller than a copyset, and only their leaving voters are replaced.
+func (topology *Topology) usesCopysets(voters Copyset) bool {
+	return len(voters) > 1 && len(voters) == topology.replicationFactor
+}
 
 func (topology *Topology) countInZone(copyset Copyset, zone string) int {
 	count := 0
@@ -182,21 +184,6 @@ func (topology *Topology) HasSpace(voters, target Copyset, byteCount uint64) boo
 	})
 }
 
-// findSurplusVoter returns a destroyed voter that no node is left to replace, or zero. Three voters remain. A cluster that
-// may have had five nodes keeps five voters, and so its quorum of three, while it waits for a new node.
-func (topology *Topology) findSurplusVoter(voters Copyset) identity.NodeID {
-	const minVoterCount = 3
-	if len(voters) <= max(minVoterCount, topology.getCopysetSize()) || len(voters) >= ReplicationFactor && !topology.IsSmall {
-		return 0
-	}
-	for _, voter := range voters {
-		if topology.GetNode(voter).IsDestroyed {
-			return voter
-		}
-	}
-	return 0
-}
-
 func (topology *Topology) isLive(copyset Copyset) bool {
 	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return !topology.GetNode(member).IsLive })
 }
@@ -209,11 +196,9 @@ func (topology *Topology) hasLiveQuorum(descriptor *pb.ShardDescriptor) bool {
 	return descriptor.HasQuorum(func(id identity.ReplicaID) bool { return topology.GetNode(id.GetNode()).IsLive })
 }
 
-// Step is one membership change.
+// Step swaps the voter Replaces for a replica on the node Add.
 type Step struct {
-	// Add is zero if the shard loses a voter.
-	Add identity.NodeID
-	// Replaces is zero if the shard gains a voter.
+	Add      identity.NodeID
 	Replaces identity.ReplicaID
 }
 
@@ -228,9 +213,6 @@ func (topology *Topology) GetNextStep(descriptor *pb.ShardDescriptor, leader ide
 	for _, added := range target {
 		if voters.Contains(added) {
 			continue
-		}
-		if best.Add == 0 {
-			best.Add = added
 		}
 		for _, removed := range voters {
 			if target.Contains(removed) {
@@ -250,9 +232,6 @@ func (topology *Topology) GetNextStep(descriptor *pb.ShardDescriptor, leader ide
 				best, bestScore = Step{Add: added, Replaces: descriptor.FindReplica(removed).GetReplicaID()}, score
 			}
 		}
-	}
-	if surplus := topology.findSurplusVoter(voters); best.Add == 0 && surplus != 0 && !target.Contains(surplus) {
-		best.Replaces = descriptor.FindReplica(surplus).GetReplicaID()
 	}
 	return best, best != Step{}
 }

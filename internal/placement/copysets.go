@@ -30,6 +30,8 @@ func newCopysetBuilder(topology *Topology) *copysetBuilder {
 // It is a fixed point: updating it again changes nothing.
 func updateCopysets(topology *Topology, previous []Copyset) []Copyset {
 	builder := newCopysetBuilder(topology)
+	// A cluster that was upgraded while it grew may have stored larger ones.
+	previous = slices.DeleteFunc(slices.Clone(previous), func(copyset Copyset) bool { return len(copyset) > topology.replicationFactor })
 	for _, copyset := range previous {
 		builder.add(copyset)
 	}
@@ -57,7 +59,8 @@ func updateCopysets(topology *Topology, previous []Copyset) []Copyset {
 // getMinCopysetCount gives a small cluster one copyset per node. With fewer, one of six nodes would be in all.
 func (topology *Topology) getMinCopysetCount() int {
 	const smallClusterSize = 10
-	return max(min(topology.memberCount, smallClusterSize), (topology.memberCount*copysetsPerNode+ReplicationFactor-1)/ReplicationFactor)
+	positionCount := topology.memberCount * copysetsPerNode
+	return max(min(topology.memberCount, smallClusterSize), (positionCount+topology.replicationFactor-1)/topology.replicationFactor)
 }
 
 // getMaxCopysetCount leaves slack, because dissolving a copyset moves all of its replicas.

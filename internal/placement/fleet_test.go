@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 const (
@@ -35,7 +37,7 @@ type modelFleet struct {
 // newModelFleet joins the nodes in several batches. Each shard has the same load, unless hasHotChannels
 // is set: the k-th busiest shard then has 8.6%/k of the requests and at most 0.5%, as in the messaging profile.
 func newModelFleet(t testing.TB, hasHotChannels bool) *modelFleet {
-	fleet := &modelFleet{modelCluster: newModelCluster(t, ReplicationFactor, 3), random: rand.New(rand.NewPCG(1, 0))}
+	fleet := &modelFleet{modelCluster: newModelCluster(t, pb.DefaultReplicationFactor, 3), random: rand.New(rand.NewPCG(1, 0))}
 	for _, nodeCount := range []int{60, 522, fleetNodeCount} {
 		fleet.addNodes(nodeCount-len(fleet.nodes), 3)
 		fleet.runRound()
@@ -49,7 +51,7 @@ func newModelFleet(t testing.TB, hasHotChannels bool) *modelFleet {
 		}
 		fleet.rates[index+1] = share * fleetRequestRate
 		shard := &fleet.shards[index+1]
-		shard.Leader = GetVoters(shard.Descriptor)[index%ReplicationFactor]
+		shard.Leader = GetVoters(shard.Descriptor)[index%pb.DefaultReplicationFactor]
 	}
 	fleet.replaceDirectoryLeader()
 	return fleet

@@ -127,6 +127,6 @@ func IsDivisible(requestRate float64, mean LeaderLoad) bool {
 }
 
 // IsTooLargeToBalance reports whether a shard of shardBytes holds too much of a node's mean bytes.
-func IsTooLargeToBalance(shardBytes uint64, meanBytes float64, nodeCount int) bool {
-	return nodeCount > ReplicationFactor && float64(shardBytes) > max(minSplitBytes, largeShardShare*meanBytes)
+func IsTooLargeToBalance(shardBytes uint64, meanBytes float64, nodeCount, voterCount int) bool {
+	return nodeCount > voterCount && float64(shardBytes) > max(minSplitBytes, largeShardShare*meanBytes)
 }

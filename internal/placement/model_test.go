@@ -22,16 +22,17 @@ type modelCluster struct {
 	copysets []Copyset
 	preSplit *PreSplit
 	// stepCount counts the replicas that were added.
-	stepCount int
+	stepCount         int
+	replicationFactor int
 }
 
 // newModelCluster returns nodes in zoneCount zones, with the directory shard and one data shard on the first five.
 func newModelCluster(t testing.TB, nodeCount, zoneCount int) *modelCluster {
-	cluster := &modelCluster{t: t}
+	cluster := &modelCluster{t: t, replicationFactor: min(nodeCount, pb.DefaultReplicationFactor)}
 	cluster.addNodes(nodeCount, zoneCount)
 	for range 2 {
 		descriptor := &pb.ShardDescriptor{Id: uint64(len(cluster.shards) + 1), Generation: 1, NextReplicaSequence: 10}
-		for _, node := range cluster.nodes[:min(nodeCount, ReplicationFactor)] {
+		for _, node := range cluster.nodes[:cluster.replicationFactor] {
 			descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(1, node.ID))})
 		}
 		cluster.shards = append(cluster.shards, Shard{Descriptor: descriptor, Leader: 1})
@@ -46,7 +47,9 @@ func (cluster *modelCluster) addNodes(nodeCount, zoneCount int) {
 	}
 }
 
-func (cluster *modelCluster) getTopology() *Topology { return NewTopology(slices.Clone(cluster.nodes)) }
+func (cluster *modelCluster) getTopology() *Topology {
+	return NewTopology(slices.Clone(cluster.nodes), cluster.replicationFactor)
+}
 
 // runRound returns the plan, and whether anything changed.
 func (cluster *modelCluster) runRound() (Plan, bool) {
@@ -195,6 +198,6 @@ func (cluster *modelCluster) requirePlaced(zoneLimit int) {
 				require.FailNow(cluster.t, "misplaced replica", "shard %d on nodes %v: %+v", shard.Descriptor.Id, GetVoters(shard.Descriptor), node)
 			}
 		}
-		require.Len(cluster.t, shard.Descriptor.Replicas, ReplicationFactor)
+		require.Len(cluster.t, shard.Descriptor.Replicas, cluster.replicationFactor)
 	}
 }

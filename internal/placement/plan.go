@@ -173,7 +173,7 @@ func (planner *planner) describeShard(shard *Shard) plannedShard {
 
 // isSettled reports whether the shard may move for the sake of balance.
 func (planner *planner) isSettled(shard *plannedShard) bool {
-	return !shard.isBusy && !shard.IsPinned && planner.isLive(shard.voters)
+	return !shard.isBusy && !shard.IsPinned && planner.usesCopysets(shard.voters) && planner.isLive(shard.voters)
 }
 
 func (planner *planner) getMoveCost(shard *plannedShard) int {
@@ -208,11 +208,11 @@ func (planner *planner) startMove(shard *plannedShard, target Copyset) {
 	planner.plan.Moves = append(planner.plan.Moves, Move{Descriptor: shard.Descriptor, Target: target})
 }
 
-// repairShards moves the shards that have a leaving node, too few voters or too many in one zone.
+// repairShards moves the shards that have a leaving node, or too many voters in one zone.
 // Those with the fewest live voters go first, and the directory shard before its equals.
 func (planner *planner) repairShards() {
 	needsRepair := func(voters Copyset) bool {
-		return planner.hasLeavingNode(voters) || len(voters) < planner.getCopysetSize() || planner.ExceedsZoneLimit(voters)
+		return planner.hasLeavingNode(voters) || planner.ExceedsZoneLimit(voters)
 	}
 	hasDamagedCopyset := slices.ContainsFunc(planner.plan.Copysets, needsRepair)
 	var damaged []*plannedShard
@@ -246,6 +246,9 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 	lowestCount, lowestLoad := math.MaxInt, math.Inf(1)
 	consider := func(copyset Copyset) {
 		count := copyset.countMissing(shard.voters)
+		if count == 0 && len(copyset) < len(shard.voters) { // No move removes a voter without a replacement.
+			return
+		}
 		if count > lowestCount || !planner.canMove(shard.voters, copyset) || !planner.HasSpace(shard.voters, copyset, shard.Bytes) {
 			return
 		}
@@ -253,20 +256,22 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 			best, lowestCount, lowestLoad = copyset, count, load
 		}
 	}
-	for _, voter := range shard.voters {
-		for _, index := range planner.memberships[voter] {
-			consider(planner.plan.Copysets[index])
+	if planner.usesCopysets(shard.voters) {
+		for _, voter := range shard.voters {
+			for _, index := range planner.memberships[voter] {
+				consider(planner.plan.Copysets[index])
+			}
+		}
+		if best == nil {
+			for _, copyset := range planner.plan.Copysets {
+				consider(copyset)
+			}
 		}
 	}
-	if best == nil {
-		for _, copyset := range planner.plan.Copysets {
-			consider(copyset)
-		}
-	}
-	if best == nil {
+	if best == nil && len(shard.voters) > 1 {
 		planner.visitReplacements(shard.voters, consider)
 	}
-	if best != nil && (lowestCount > 0 || planner.findSurplusVoter(shard.voters) != 0) && planner.canStartMove(shard, best) {
+	if best != nil && lowestCount > 0 && planner.canStartMove(shard, best) {
 		planner.startMove(shard, best)
 	}
 }

@@ -127,14 +127,52 @@ func TestGrowsAndShrinks(t *testing.T) {
 	require.Less(t, cluster.getImbalance(getBytes), 1.2)
 }
 
-func TestSmallClusterGainsVoters(t *testing.T) {
+func TestShardsOfThreeVotersSpreadOverNewNodesAndZones(t *testing.T) {
+	cluster := newModelCluster(t, 3, 1)
+	cluster.runPreSplit(300)
+	cluster.addNodes(12, 3)
+	cluster.settle()
+	cluster.requirePlaced(1)
+	for _, node := range cluster.nodes {
+		require.True(t, slices.ContainsFunc(cluster.shards, func(shard Shard) bool { return shard.Descriptor.FindReplica(node.ID) != nil }))
+	}
+}
+
+func TestSingleVoterNeverMoves(t *testing.T) {
 	cluster := newModelCluster(t, 1, 3)
-	for nodeCount := 2; nodeCount <= 7; nodeCount++ {
-		cluster.addNodes(1, 3)
-		cluster.settle()
-		for _, shard := range cluster.shards {
-			require.Len(t, shard.Descriptor.Replicas, min(nodeCount, ReplicationFactor))
-		}
+	cluster.addNodes(6, 3)
+	cluster.runPreSplit(20)
+	cluster.nodes[0].IsLeaving = true
+	cluster.settle()
+	require.Zero(t, cluster.stepCount)
+}
+
+// An upgrade has ended a growth to five voters.
+func TestShardsOfDifferentSizesKeepThemThroughRepairs(t *testing.T) {
+	cluster := newModelCluster(t, 4, 3)
+	cluster.runPreSplit(30)
+	cluster.addNodes(4, 3)
+	cluster.copysets = []Copyset{{1, 2, 3, 4, 5}}
+	for index, shard := range cluster.shards {
+		shard.Descriptor.Replicas = shard.Descriptor.Replicas[:1+index%4]
+	}
+	cluster.nodes[1].IsLeaving = true
+	cluster.settle()
+	for index, shard := range cluster.shards {
+		require.Len(t, shard.Descriptor.Replicas, 1+index%4)
+		require.Nil(t, shard.Descriptor.FindReplica(2))
+	}
+}
+
+func TestFiveVotersNeverBecomeFour(t *testing.T) {
+	cluster := newModelCluster(t, 6, 1)
+	for _, index := range []int{3, 4} {
+		cluster.nodes[index].IsLive, cluster.nodes[index].IsLeaving = false, true
+	}
+	cluster.settle()
+	for _, shard := range cluster.shards {
+		require.Len(t, shard.Descriptor.Replicas, 5)
+		require.NotNil(t, shard.Descriptor.FindReplica(6))
 	}
 }
 
@@ -184,7 +222,7 @@ func TestConvergesAfterRandomTopologyChanges(t *testing.T) {
 		cluster.runPreSplit(30)
 		cluster.assignUsage(rapid.Uint64().Draw(check, "seed"), 0.05)
 		for range rapid.IntRange(1, 40).Draw(check, "changeCount") {
-			if index := rapid.IntRange(0, 3*len(cluster.nodes)).Draw(check, "index"); index < len(cluster.nodes) && cluster.getTopology().memberCount > ReplicationFactor {
+			if index := rapid.IntRange(0, 3*len(cluster.nodes)).Draw(check, "index"); index < len(cluster.nodes) && cluster.getTopology().memberCount > pb.DefaultReplicationFactor {
 				cluster.nodes[index].IsLeaving = true
 			} else {
 				cluster.addNodes(1, 1)

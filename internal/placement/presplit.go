@@ -105,7 +105,7 @@ func (planner *planner) continuePreSplit(preSplit *PreSplit) {
 // getPreSplitTarget returns the group's copyset, or the next one whose nodes can receive the shard.
 // It returns nil for a shard that stays on its nodes.
 func (planner *planner) getPreSplitTarget(preSplit *PreSplit, shard *plannedShard, interval int) Copyset {
-	if shard.Bytes > maxPreSplitMoveBytes {
+	if shard.Bytes > maxPreSplitMoveBytes || !planner.usesCopysets(shard.voters) {
 		return nil
 	}
 	for offset := range preSplit.copysets {

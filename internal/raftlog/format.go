@@ -162,8 +162,9 @@ const (
 	// flagPadding stands alone, and ends the batch's records.
 	flagPadding
 	flagHasPayload
-	flagWasVerified
-	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp | flagHasPayload | flagWasVerified
+	// flagObsolete was written by format version 5 of the data directory, and is ignored.
+	flagObsolete
+	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp | flagHasPayload | flagObsolete
 )
 
 // Record sets a group's hard state and replaces its entries after PreviousIndex. If the group has
@@ -198,9 +199,6 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	var flags uint64
 	if record.State.IsVerified {
 		flags |= flagVerified
-	}
-	if record.State.WasVerified {
-		flags |= flagWasVerified
 	}
 	if record.IsRemoval {
 		flags |= flagRemoved
@@ -291,7 +289,7 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 		record.Key = GroupKey{identity.ShardID(decoder.readNumber()), identity.ReplicaID(decoder.readNumber())}
 		record.State = HardState{
 			Term: decoder.readNumber(), Vote: decoder.readNumber(), Commit: decoder.readNumber(),
-			IsVerified: flags&flagVerified != 0, WasVerified: flags&flagWasVerified != 0,
+			IsVerified: flags&flagVerified != 0,
 		}
 		record.PreviousIndex, record.PreviousTerm = decoder.readNumber(), decoder.readNumber()
 		if flags&flagHasRejoinTimestamp != 0 {

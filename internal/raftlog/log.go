@@ -63,8 +63,6 @@ type HardState struct {
 	Term, Vote, Commit uint64
 	// IsVerified survives a restart only if the witness proves that the log was not rolled back.
 	IsVerified bool
-	// WasVerified replaces IsVerified from a vote in a recovery election on, and survives a restart under the same condition.
-	WasVerified bool
 	// RejoinTimestamp is that of the last rejoin that the replica applied while it was verified, or zero.
 	RejoinTimestamp hlc.Timestamp
 	// Payload is empty in the group of a replica. See SetPayload.
@@ -158,7 +156,7 @@ func (log *Log) OpenGroup(key GroupKey, checkpointIndex, checkpointTerm uint64) 
 	}
 	if checkpointIndex < group.baseIndex {
 		// The log was truncated for a later checkpoint, so the state machine was rolled back.
-		record.State.IsVerified, record.State.WasVerified, group.hasLostEntries = false, false, true
+		record.State.IsVerified, group.hasLostEntries = false, true
 	}
 	record.State.Commit = checkpointIndex
 	group.writeRecord(&record, nil, 0)

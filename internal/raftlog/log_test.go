@@ -78,11 +78,11 @@ func TestOpenGroupComparesTheLogWithTheCheckpoint(t *testing.T) {
 		expectedData  []string
 		expectedState HardState
 	}{
-		"at the start":        {10, 1, []string{"a", "b"}, HardState{1, 7, 10, true, false, 0, ""}},
-		"within":              {12, 1, []string{"a", "b"}, HardState{1, 7, 12, true, false, 0, ""}},
-		"another term":        {11, 2, nil, HardState{2, 0, 11, true, false, 0, ""}},
-		"ahead of the log":    {20, 1, nil, HardState{1, 7, 20, true, false, 0, ""}},
-		"behind a truncation": {9, 1, nil, HardState{1, 7, 9, false, false, 0, ""}},
+		"at the start":        {10, 1, []string{"a", "b"}, HardState{1, 7, 10, true, 0, ""}},
+		"within":              {12, 1, []string{"a", "b"}, HardState{1, 7, 12, true, 0, ""}},
+		"another term":        {11, 2, nil, HardState{2, 0, 11, true, 0, ""}},
+		"ahead of the log":    {20, 1, nil, HardState{1, 7, 20, true, 0, ""}},
+		"behind a truncation": {9, 1, nil, HardState{1, 7, 9, false, 0, ""}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness := newHarness(t, 1)
@@ -240,7 +240,7 @@ func TestSegmentsAreRecycledAndErased(t *testing.T) {
 	require.Len(t, harness.disk.ListFiles(), 1)
 
 	require.NoError(t, harness.openLog())
-	require.Equal(t, HardState{1, 7, 1, true, false, 0, ""}, harness.log.OpenGroup(secondKey, 1, 1).GetHardState())
+	require.Equal(t, HardState{1, 7, 1, true, 0, ""}, harness.log.OpenGroup(secondKey, 1, 1).GetHardState())
 	require.Equal(t, []GroupKey{firstKey}, harness.log.FinishRecovery())
 }
 

@@ -193,7 +193,7 @@ func (log *Log) findDataLoss(summary *Summary) error {
 	return nil
 }
 
-// checkWitness starts a new lineage, and clears the IsVerified and WasVerified flags unless the log holds every
+// checkWitness starts a new lineage, and clears the IsVerified flags unless the log holds every
 // batch that was ever acknowledged.
 func (log *Log) checkWitness(summary *Summary) {
 	log.lineage = log.options.Random.Uint64() | 1
@@ -207,7 +207,7 @@ func (log *Log) checkWitness(summary *Summary) {
 		}
 	}
 	for _, group := range log.groups {
-		group.state.IsVerified, group.state.WasVerified = false, false
+		group.state.IsVerified = false
 	}
 }
 

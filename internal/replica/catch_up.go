@@ -78,7 +78,7 @@ func (replica *Replica) commitMatchingLog(index, term uint64) bool {
 // proves the end to be committed, even if no other replica remembers the commit.
 //
 // A plain voter can be erased if a recovery has given up its move. Its node never creates that ID again, so the leader
-// removes it, and the repair of placement adds a replica with a new ID.
+// gives it a new one.
 func (replica *Replica) handleErased(message *Message) {
 	peer := replica.state.Descriptor.FindReplica(message.From.GetNode())
 	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
@@ -87,7 +87,7 @@ func (replica *Replica) handleErased(message *Message) {
 		replica.raft.SetConfiguration(listMembers(replica.earlyDescriptor))
 	}
 	if peer.GetReplicaID() == message.From && peer.Role == roleVoter && replica.leadership != nil && replica.epochs.applied != 0 {
-		replica.RemoveVoter(message.From, func(*pb.Error) {}) // The next heartbeat repeats a failed attempt.
+		replica.leadership.renewErasedVoter(message.From) // The next heartbeat repeats a failed attempt.
 	}
 	if message.From == replica.leaderID {
 		replica.election.forgetLeader()

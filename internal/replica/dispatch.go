@@ -27,9 +27,6 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
-	if replica.permitsPairGrowth() {
-		flags |= flagPairMayGrow
-	}
 	flags |= replica.host.getDiskFlags()
 	if replica.lag.isLagging() {
 		flags |= flagLagging

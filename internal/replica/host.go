@@ -93,8 +93,6 @@ type HostOptions struct {
 	MaxReadResultBytes int64
 	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
 	MaxLogBytes int64
-	// JoinAddressCount is the length of --join. If it is one or two, a shard with that many voters gets no other (small_shards.go).
-	JoinAddressCount int
 }
 
 // Stats counts events since the process started.

@@ -74,8 +74,6 @@ type follower struct {
 	diskFlags    messageFlags
 	isLagging    bool
 	hasRecentLag bool
-	// permitsPairGrowth is flagPairMayGrow of its last response.
-	permitsPairGrowth bool
 	// isMissing is set from a KindMissing until the next response.
 	isMissing bool
 	// needsHeartbeat is true until it responds after a change of its liveness or rank.
@@ -168,7 +166,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	}
 	follower.isVerified, follower.needsHeartbeat, follower.isMissing = message.hasFlag(flagVerified), false, false
 	follower.diskFlags, follower.isLagging = message.flags&diskFlags, message.hasFlag(flagLagging)
-	follower.hasRecentLag, follower.permitsPairGrowth = message.hasFlag(flagRecentLag), message.hasFlag(flagPairMayGrow)
+	follower.hasRecentLag = message.hasFlag(flagRecentLag)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -170,9 +169,9 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 }
 
 // AddReplica adds a learner on node, in place of any other learner. The leader then makes it a voter
-// and removes replaces, which may be zero. done runs when the learner is added.
+// and removes the voter replaces, so the number of voters never changes. done runs when the learner is added.
 func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
-	failure := cmp.Or(replica.checkDescriptorChange(), replica.CheckGrowth())
+	failure := replica.checkDescriptorChange()
 	descriptor := replica.state.Descriptor
 	switch {
 	case failure != nil:
@@ -183,8 +182,9 @@ func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, repl
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is finishing another move")
 	case descriptor.FindReplica(node) != nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d already has a replica on node %d", replica.shardID, node)
-	case replaces != 0 && (descriptor.FindReplica(replaces.GetNode()).GetReplicaID() != replaces ||
-		!descriptor.FindReplica(replaces.GetNode()).IsVoter()):
+	case descriptor.CountVoters() == 1: // Any earlier copy of that voter's disk would remain a quorum.
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d has a single voter, which cannot move", replica.shardID)
+	case descriptor.FindReplica(replaces.GetNode()).GetReplicaID() != replaces || !descriptor.FindReplica(replaces.GetNode()).IsVoter():
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d has no voter to replace on node %d", replica.shardID,
 			replaces.GetNode())
 	case findRole(descriptor, roleLearner) != nil:
@@ -239,12 +239,12 @@ func (leadership *leadership) advanceMembership() {
 		leadership.requestTransfer()
 	case learner == nil:
 		leadership.proposer.proposeReplicas(listReplicasAfterJoint(descriptor), ignoreFailure)
+	case learner.ReplacesId == 0 || descriptor.CountVoters() == 1: // Only data of format version 5 or lower has such a learner.
+		leadership.removeLearner(ignoreFailure)
 	case !replica.isLive(progress.ID):
 		if replica.host.Loop.GetMonotonicTime()-progress.liveTime >= learnerTimeout {
 			leadership.removeLearner(ignoreFailure)
 		}
-	case replica.CheckGrowth() != nil: // Another leader or process has added the learner.
-		leadership.removeLearner(ignoreFailure)
 	case progress.isVerified && progress.MatchIndex >= leadership.tickCommitIndex:
 		leadership.enterJointConfiguration(learner, ignoreFailure)
 	}
@@ -275,4 +275,38 @@ func (leadership *leadership) enterJointConfiguration(learner *pb.ReplicaDescrip
 	if leadership.hasUsableQuorum(joint) {
 		leadership.proposer.proposeReplicas(joint.Replicas, done)
 	}
+}
+
+// hasUsableQuorum reports whether the live, verified replicas are a quorum of descriptor.
+func (leadership *leadership) hasUsableQuorum(descriptor *pb.ShardDescriptor) bool {
+	replica := leadership.replica
+	return descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+		return id == replica.id || (replica.isLive(id) && leadership.findFollower(id).isVerified)
+	})
+}
+
+// renewErasedVoter makes one attempt to give the voter erasedID a new ID on the same node. That needs no joint configuration:
+// the erased replica acknowledges nothing, so each quorum of the old configuration is also one of the new.
+func (leadership *leadership) renewErasedVoter(erasedID identity.ReplicaID) {
+	descriptor := leadership.replica.state.Descriptor
+	if leadership.isMoving || leadership.replica.checkDescriptorChange() != nil {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(peer *pb.ReplicaDescriptor) bool { return peer.GetReplicaID() == erasedID })
+	renewed := &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(descriptor.NextReplicaSequence, erasedID.GetNode()))}
+	leadership.proposer.proposeReplicas(append(others, renewed), func(*pb.Error) {})
+}
+
+// CountCommittedVoters is CountVoters of the last committed configuration. The replica never campaigns in an earlier one.
+func (replica *Replica) CountCommittedVoters() (int, error) {
+	for _, index := range slices.Backward(replica.descriptorChangeIndexes) {
+		if index > replica.raft.GetCommitIndex() {
+			continue
+		}
+		change, err := replica.readMembershipChange(index)
+		if err != nil || change != nil {
+			return (&pb.ShardDescriptor{Replicas: change.GetReplicas()}).CountVoters(), err
+		}
+	}
+	return replica.state.Descriptor.CountVoters(), nil
 }

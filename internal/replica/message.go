@@ -89,7 +89,6 @@ const (
 	flagLogLimited                              // DiskState.LimitsLog of the sender.
 	flagNoEntries                               // The sender's node has spent its log budget.
 	flagRecentLag                               // The sender has lagged within lagMemory.
-	flagPairMayGrow                             // The sender's --join lets a shard of two voters grow (small_shards.go).
 )
 
 // Message goes from one replica of a shard to another.

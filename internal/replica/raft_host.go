@@ -31,7 +31,7 @@ func (host raftHost) Append(entries []raft.Entry, state raft.HardState) error {
 	record := host.replica.rejoin.getRejoinRecord()
 	host.replica.group.Append(entries, raftlog.HardState{
 		Term: state.Term, Vote: uint64(state.Vote), Commit: state.CommitIndex,
-		IsVerified: record.IsIntact, WasVerified: record.WasIntact, RejoinTimestamp: record.RejoinTimestamp,
+		IsVerified: record.IsIntact, RejoinTimestamp: record.RejoinTimestamp,
 	}, lowestTimestamp)
 	return nil
 }

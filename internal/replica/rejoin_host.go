@@ -74,7 +74,7 @@ func (driver *rejoinDriver) isDurablyVerified() bool {
 
 func (driver *rejoinDriver) getStoredRejoinRecord() rejoin.Record {
 	stored := driver.replica.group.GetHardState()
-	return rejoin.Record{IsIntact: stored.IsVerified, WasIntact: stored.WasVerified, RejoinTimestamp: stored.RejoinTimestamp}
+	return rejoin.Record{IsIntact: stored.IsVerified, RejoinTimestamp: stored.RejoinTimestamp}
 }
 
 func (driver *rejoinDriver) getRejoinRecord() rejoin.Record {
@@ -165,7 +165,7 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 
 func (driver *rejoinDriver) hasLostData() bool {
 	replica := driver.replica
-	return !driver.IsIntact() && replica.host.Listener.HasLostData(replica) || !driver.HasWitnessedDisk() && replica.mayHaveMissedGrowth()
+	return !driver.IsIntact() && replica.host.Listener.HasLostData(replica)
 }
 
 // getVoterConfiguration returns the descriptor whose voters decide an election.

@@ -65,7 +65,6 @@ func (driver *rejoinDriver) handleVoteRequest(message *Message) {
 	driver.stepRejoin(rejoin.VoteRequest{
 		From: message.From, Candidate: rejoin.Incarnation(incarnations.Candidate), Voter: rejoin.Incarnation(incarnations.Voter),
 		Term: message.Raft.Term, LastEntry: getLastPosition(&message.Raft), NextIncarnation: replica.host.drawIncarnation(),
-		VoterRejoin: message.receiverRejoin.Timestamp,
 	})
 	if driver.answer.Candidate == 0 {
 		return

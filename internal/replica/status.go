@@ -21,7 +21,7 @@ type Status struct {
 	Incarnation                    rejoin.Incarnation
 	// IsDurablyVerified is set once a restart of the process would keep IsVerified. Operators see only this.
 	IsDurablyVerified bool
-	// HasLostData is set from a known loss of acknowledged data, or a possible one that no voter could reveal, until the replica is verified.
+	// HasLostData is set from a known loss of acknowledged data until the replica is verified.
 	HasLostData bool
 	// WaitReason says why the replica does not serve. It is empty if it does.
 	WaitReason                                            string
@@ -111,8 +111,6 @@ func (replica *Replica) getWaitReason() string {
 		return ""
 	case state == rejoin.Admitted:
 		return "catching up after a restart"
-	case replica.rejoin.hasLostData() && !replica.host.Listener.HasLostData(replica):
-		return WaitReasonPossibleGrowth
 	case replica.rejoin.hasLostData():
 		return "has lost data, to corruption or an old copy of its disk; waiting for a leader or for voters that have not"
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
-	"github.com/wilvane/tidemark/internal/placement"
 )
 
 // nodeCollector reads the node's state for each scrape.
@@ -102,7 +101,6 @@ func (server *Server) sampleNode() nodeSample {
 		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
-	minVoterCount := min(targetVoterCount, len(server.listMembers()))
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
 		if !replica.IsVerified {
@@ -113,8 +111,7 @@ func (server *Server) sampleNode() nodeSample {
 		}
 	}
 	for _, replica := range node.Store.ListReplicas() {
-		expectedVoterCount := max(minVoterCount, len(placement.GetVoters(replica.Descriptor))) // A destroyed voter is no member.
-		if replica.IsLeader && (replica.CountHealthyVoters() < expectedVoterCount || node.Store.GetDiskFault() != "") {
+		if replica.IsLeader && (replica.CountHealthyVoters() < replica.Descriptor.CountVoters() || node.Store.GetDiskFault() != "") {
 			sample.underReplicatedCount++
 		}
 		if replica.IsLeader && !replica.HasHealthyQuorum(node.Store.GetDiskFault() != "") {

@@ -19,7 +19,7 @@ import (
 func TestIdleClientsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
 	t.Parallel()
 	const descriptorLimit, clientCount = 256, 300
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 2, ConfigureProcess: func(_ *local.Node, process *local.Process) {
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3, ConfigureProcess: func(_ *local.Node, process *local.Process) {
 		process.Arguments = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}, process.Arguments...)
 	}})
 	node, peer := cluster.Nodes[0], cluster.Nodes[1]
@@ -47,6 +47,7 @@ func TestIdleClientsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, len(descriptors), descriptorLimit*4/5)
 
+	require.NoError(t, cluster.Nodes[2].Kill()) // Each quorum then needs the node and its restarted peer.
 	require.NoError(t, peer.Kill())
 	require.NoError(t, cluster.StartNodes(newStartContext(t), peer))
 	_, err = fleet.SplitShard(t.Context(), &pb.SplitShardRequest{Key: []byte("b")})

@@ -63,17 +63,13 @@ func (service *formationService) Join(ctx context.Context, request *pb.JoinReque
 		return nil, status.Error(codes.Unavailable, "the node is starting")
 	}
 	registration, err := callOnLoop(ctx, service.server, func(done func(*directory.Registration, *pb.Error)) {
-		if failure := service.server.node.Store.CheckGrowth(); failure != nil {
-			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", failure.Message)) // The caller waits for that restart.
-			return
-		}
 		service.server.node.Directory.Register(request.Token, request.Address, request.Zone, request.MaxVersion, done)
 	})
 	if err != nil {
 		return nil, err
 	}
 	encoded, err := registration.MarshalVT()
-	return &pb.JoinResponse{Registration: encoded}, err
+	return &pb.JoinResponse{Registration: encoded, ReplicationFactor: uint32(service.server.identity.Load().ReplicationFactor)}, err
 }
 
 // probeResult is the answer of one --join address.
@@ -203,7 +199,7 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) 
 	} else if err != nil {
 		return fmt.Errorf("%w to register through %s: %s", errNotYet, address, status.Convert(err).Message())
 	}
-	return stored.adoptRegistration(response.Registration)
+	return stored.adoptRegistration(response)
 }
 
 // storeToken makes the token of a node without a cluster durable.

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 )
 
 func newProbeResults(count int) (addresses []string, results []probeResult) {
@@ -52,7 +54,7 @@ func TestIdentityFile(t *testing.T) {
 	directory := t.TempDir()
 	created, err := openIdentity(directory)
 	require.NoError(t, err)
-	created.ClusterID, created.NodeID = 1<<63+1, 7
+	created.ClusterID, created.NodeID, created.ReplicationFactor = 1<<63+1, 7, 3
 	require.NoError(t, created.write(directory))
 	actual, err := openIdentity(directory)
 	require.NoError(t, err)
@@ -80,11 +82,14 @@ func TestIdentityFile(t *testing.T) {
 func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
 	for _, version := range []int{1, 2, 3, 4} {
 		directory := t.TempDir()
-		require.NoError(t, nodeIdentity{FormatVersion: version, Token: "token", ClusterID: 5, NodeID: 7}.write(directory))
+		founding, err := (&directorypb.Founding{Founders: slices.Repeat([]*directorypb.Founder{{}}, 5)}).MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, nodeIdentity{FormatVersion: version, Token: "token", ClusterID: 5, NodeID: 7, Founding: founding}.write(directory))
 		for range 2 {
 			opened, err := openIdentity(directory)
 			require.NoError(t, err)
-			require.Equal(t, nodeIdentity{FormatVersion: 5, Token: "token", ClusterID: 5, NodeID: 7, Checksum: opened.Checksum}, opened)
+			require.Equal(t, nodeIdentity{FormatVersion: 5, Token: "token", ClusterID: 5, NodeID: 7,
+				ReplicationFactor: 5, Founding: founding, Checksum: opened.Checksum}, opened)
 			content, err := os.ReadFile(filepath.Join(directory, identityFileName))
 			require.NoError(t, err)
 			require.Contains(t, string(content), `"format_version": 6`)

@@ -28,32 +28,20 @@ func newStartContext(t *testing.T) context.Context {
 	return ctx
 }
 
-// growCluster adds nodes, and waits until every shard has five voters.
-func growCluster(t *testing.T, cluster *local.Cluster, addedCount int) {
+func addNodes(t *testing.T, cluster *local.Cluster, addedCount int) {
 	added, err := cluster.AddNodes(addedCount)
 	require.NoError(t, err)
 	require.NoError(t, cluster.StartNodes(newStartContext(t), added...))
-	fleet := pb.NewFleetClient(dialNode(t, added[0]))
-	require.Eventually(t, func() bool {
-		listed, err := fleet.ListShards(t.Context(), &pb.ListShardsRequest{})
-		return err == nil && len(listed.Shards) == 2 && !slices.ContainsFunc(listed.Shards, func(shard *pb.ShardInfo) bool {
-			replicas := shard.Route.Shard.Replicas
-			return len(replicas) != 5 || slices.ContainsFunc(replicas, func(replica *pb.ReplicaDescriptor) bool {
-				return replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER
-			})
-		})
-	}, 2*time.Minute, 50*time.Millisecond)
 }
 
-// startGrownCluster returns five nodes whose --join names only the founders, as in a cluster that an earlier release has grown.
-func startGrownCluster(t *testing.T, founderCount int) *local.Cluster {
+// startClusterWithShortList returns five nodes whose --join names only the first founderCount, as in a cluster that an earlier release has grown.
+func startClusterWithShortList(t *testing.T, founderCount int) *local.Cluster {
 	var shortList string
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: founderCount, ConfigureProcess: func(_ *local.Node, process *local.Process) {
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 5, ConfigureProcess: func(_ *local.Node, process *local.Process) {
 		if shortList != "" {
 			setJoinAddresses(process, shortList)
 		}
 	}})
-	growCluster(t, cluster, 5-founderCount)
 	require.NoError(t, cluster.Stop(newStartContext(t)))
 	shortList = strings.Join(cluster.GetEndpoints()[:founderCount], ",")
 	require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
@@ -89,14 +77,14 @@ func requireRowSurvivesEmptiedFounders(t *testing.T, cluster *local.Cluster, fou
 
 func TestTwoEmptiedFoundersRejoinTheirCluster(t *testing.T) {
 	t.Parallel()
-	cluster := startGrownCluster(t, 2)
+	cluster := startClusterWithShortList(t, 2)
 	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:2])
 }
 
 // The only node in --join loses its disk while the other members are down, and starts first.
 func TestEmptiedFounderWaitsForItsCluster(t *testing.T) {
 	t.Parallel()
-	cluster := startGrownCluster(t, 1)
+	cluster := startClusterWithShortList(t, 1)
 	founder, key := cluster.Nodes[0], []byte("key")
 	_, err := pb.NewKeyValueClient(dialNode(t, founder)).Write(t.Context(), &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}})
 	require.NoError(t, err)
@@ -128,7 +116,7 @@ func TestDelayedOrRepeatedCreationCreatesNothing(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
 	startWaitingFounders(t, cluster)
-	founders, err := pb.NewFormationClient(dialNode(t, cluster.Nodes[2])).GetFounders(t.Context(), &pb.GetFoundersRequest{})
+	founders, err := pb.NewFormationClient(dialNode(t, cluster.Nodes[2])).GetFounders(t.Context(), &pb.GetFoundersRequest{ReplicationFactor: 3})
 	require.NoError(t, err)
 	request := &pb.CreateClusterRequest{Tokens: founders.Tokens}
 
@@ -166,7 +154,7 @@ func TestEmptiedFoundersWithoutReplicasRejoinTheirCluster(t *testing.T) {
 	t.Parallel()
 	const founderCount = 3
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: founderCount})
-	growCluster(t, cluster, 5)
+	addNodes(t, cluster, 5)
 	fleet := pb.NewFleetClient(dialNode(t, cluster.Nodes[founderCount]))
 	for index := range uint32(founderCount) {
 		require.Eventually(t, func() bool {

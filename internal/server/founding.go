@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,25 +16,29 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 )
 
-const maxFounderCount = 5
+const maxFounderCount = pb.DefaultReplicationFactor
 
-func (service *formationService) GetFounders(ctx context.Context, _ *pb.GetFoundersRequest) (*pb.GetFoundersResponse, error) {
-	founding, err := service.server.findFounders(ctx, nil, &pb.ProbeRequest{})
+func (service *formationService) GetFounders(ctx context.Context, request *pb.GetFoundersRequest) (*pb.GetFoundersResponse, error) {
+	founderCount := int(cmp.Or(request.ReplicationFactor, pb.DefaultReplicationFactor))
+	if err := pb.ValidateReplicationFactor("replication_factor", founderCount); err != nil {
+		return nil, err
+	}
+	founding, err := service.server.findFounders(ctx, founderCount, nil, &pb.ProbeRequest{})
 	return &pb.GetFoundersResponse{Tokens: listTokens(founding)}, err
 }
 
 // CreateCluster runs on the first founder, so that concurrent calls create one cluster. Other nodes forward it.
 func (service *formationService) CreateCluster(ctx context.Context, request *pb.CreateClusterRequest) (*pb.CreateClusterResponse, error) {
 	server := service.server
-	if len(request.Tokens) == 0 || len(request.Tokens) > maxFounderCount {
-		return nil, status.Errorf(codes.InvalidArgument, "tokens has %d elements, expected the 1 to %d of GetFounders", len(request.Tokens), maxFounderCount)
+	if err := pb.ValidateReplicationFactor("the number of tokens", len(request.Tokens)); err != nil {
+		return nil, err
 	}
 	if request.Tokens[0] == server.identity.Load().Token {
 		if err := server.assignIdentity(func(stored *nodeIdentity) error { return server.foundCluster(ctx, stored, request.Tokens) }); err != nil {
 			return nil, err
 		}
 	}
-	founding, err := server.findFounders(ctx, request.Tokens, &pb.ProbeRequest{})
+	founding, err := server.findFounders(ctx, len(request.Tokens), request.Tokens, &pb.ProbeRequest{})
 	if err != nil || founding.ClusterId != 0 {
 		return &pb.CreateClusterResponse{ClusterId: founding.GetClusterId()}, err
 	}
@@ -45,7 +51,7 @@ func (service *formationService) CreateCluster(ctx context.Context, request *pb.
 // foundCluster makes this node the first founder. A founding record names only durable tokens, so a
 // founder that crashes before it has adopted the record is still one afterwards.
 func (server *Server) foundCluster(ctx context.Context, stored *nodeIdentity, tokens []string) error {
-	founding, err := server.findFounders(ctx, tokens, &pb.ProbeRequest{StoresToken: true})
+	founding, err := server.findFounders(ctx, len(tokens), tokens, &pb.ProbeRequest{StoresToken: true})
 	if err != nil {
 		return err
 	}
@@ -62,7 +68,8 @@ func (server *Server) foundCluster(ctx context.Context, stored *nodeIdentity, to
 // findFounders returns the record of a cluster that does not exist yet, without a cluster ID. Unless
 // expectedTokens is nil, the founders must have those tokens, and may already have created their cluster.
 // Only founders receive request. An error has a gRPC status.
-func (server *Server) findFounders(ctx context.Context, expectedTokens []string, request *pb.ProbeRequest) (*directory.Founding, error) {
+func (server *Server) findFounders(ctx context.Context, founderCount int, expectedTokens []string,
+	request *pb.ProbeRequest) (*directory.Founding, error) {
 	if stored := server.identity.Load(); stored.ClusterID != 0 {
 		return matchFounding(server.config.AdvertiseAddress, uint64(stored.ClusterID), stored.Founding, expectedTokens)
 	}
@@ -70,13 +77,18 @@ func (server *Server) findFounders(ctx context.Context, expectedTokens []string,
 	if len(addresses) == 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s has no --join", server.config.AdvertiseAddress)
 	}
-	founderCount := min(len(addresses), maxFounderCount)
-	results := slices.Concat(server.probeAddresses(ctx, addresses[:founderCount], request),
-		server.probeAddresses(ctx, addresses[founderCount:], &pb.ProbeRequest{}))
+	listedCount := min(len(addresses), founderCount)
+	results := slices.Concat(server.probeAddresses(ctx, addresses[:listedCount], request),
+		server.probeAddresses(ctx, addresses[listedCount:], &pb.ProbeRequest{}))
 	for _, result := range results {
 		if clusterID := result.response.GetClusterId(); clusterID != 0 {
 			return matchFounding(result.address, clusterID, result.response.Founding, expectedTokens)
 		}
+	}
+	if len(addresses) < founderCount || founderCount == 1 && len(addresses) > 1 {
+		return nil, status.Errorf(codes.FailedPrecondition, "--replicas is %d, but the --join of %s has %s: "+
+			"--replicas 1 needs exactly one, and 3 or 5 at least that many", founderCount, server.config.AdvertiseAddress,
+			english.Plural(len(addresses), "address", "addresses"))
 	}
 	founding, err := planFounding(addresses, results)
 	switch {
@@ -84,7 +96,9 @@ func (server *Server) findFounders(ctx context.Context, expectedTokens []string,
 		return nil, status.Error(codes.Unavailable, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	case expectedTokens != nil && !slices.Equal(listTokens(founding), expectedTokens):
+	}
+	founding.Founders = founding.Founders[:founderCount]
+	if expectedTokens != nil && !slices.Equal(listTokens(founding), expectedTokens) {
 		return nil, status.Error(codes.FailedPrecondition, "a founder was restarted or emptied after 'tidemark init' began; no cluster was created")
 	}
 	return founding, nil
@@ -109,7 +123,7 @@ func listTokens(founding *directory.Founding) (tokens []string) {
 	return tokens
 }
 
-// planFounding names the founders: the first five addresses, which all answer and have the same
+// planFounding names the possible founders: the first five addresses, which all answer and have the same
 // joinAddresses. No node in results belongs to a cluster.
 func planFounding(joinAddresses []string, results []probeResult) (*directory.Founding, error) {
 	founding := &directory.Founding{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/env/osfs"
@@ -32,6 +33,8 @@ type nodeIdentity struct {
 	// ClusterID and NodeID are zero until the node belongs to a cluster.
 	ClusterID identity.ClusterID `json:"cluster_id,string"`
 	NodeID    identity.NodeID    `json:"node_id"`
+	// ReplicationFactor is the fewest voters that a shard may have. Format versions below 6 lack it.
+	ReplicationFactor int `json:"replication_factor,omitempty"`
 	// Founding is a serialized directory.Founding if the node is a founder. Seed is a serialized
 	// directory.Seed if it is not.
 	Founding []byte `json:"founding"`
@@ -69,11 +72,8 @@ func openIdentity(dataDirectory string) (nodeIdentity, error) {
 			path, stored.FormatVersion, identityFormatVersion)
 	case stored.Checksum != stored.computeChecksum():
 		return stored, fmt.Errorf("%s is corrupt: checksum mismatch: expected %d, actual %d", path, stored.Checksum, stored.computeChecksum())
-	case stored.FormatVersion < identityFormatVersion:
-		stored.FormatVersion = identityFormatVersion
-		return stored, stored.write(dataDirectory)
 	}
-	return stored, nil
+	return upgradeIdentity(stored, dataDirectory)
 }
 
 func createIdentity(dataDirectory string) (nodeIdentity, error) {
@@ -114,18 +114,19 @@ func (stored *nodeIdentity) adoptFounding(encodedFounding []byte) (bool, error) 
 	founder := founding.FindFounder(stored.Token)
 	if founder != nil {
 		stored.ClusterID, stored.NodeID = identity.ClusterID(founding.ClusterId), identity.NodeID(founder.NodeId)
-		stored.Founding = encodedFounding
+		stored.Founding, stored.ReplicationFactor = encodedFounding, len(founding.Founders)
 	}
 	return founder != nil, nil
 }
 
 // adoptRegistration gives the node the identity that the directory assigned.
-func (stored *nodeIdentity) adoptRegistration(encodedRegistration []byte) (err error) {
+func (stored *nodeIdentity) adoptRegistration(response *pb.JoinResponse) (err error) {
 	var registration directory.Registration
-	if err := registration.UnmarshalVT(encodedRegistration); err != nil {
+	if err := registration.UnmarshalVT(response.Registration); err != nil {
 		return fmt.Errorf("decode the registration: %w", err)
 	}
 	stored.ClusterID, stored.NodeID = identity.ClusterID(registration.ClusterId), identity.NodeID(registration.NodeId)
+	stored.ReplicationFactor = int(response.ReplicationFactor)
 	stored.Seed, err = registration.Seed.MarshalVT()
 	return err
 }

@@ -11,12 +11,28 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// listLayoutWarnings says why the shards tolerate fewer failures than usual, even if every node runs.
-func listLayoutWarnings(nodes []*pb.NodeStatus, routes []*pb.Route) (warnings []string) {
-	if len(nodes) < targetVoterCount {
-		warnings = append(warnings, fmt.Sprintf("the cluster has %s, so each shard has fewer than %d replicas; add nodes",
-			english.Plural(len(nodes), "node", ""), targetVoterCount))
+// summarizeVoterCounts returns the highest number of voters in routes, and warns if the nodes or a shard's voters are fewer.
+func summarizeVoterCounts(nodeCount int, routes []*pb.Route) (replicationFactor uint32, warnings []string) {
+	maxVoterCount, shardCounts := 0, map[int]int{}
+	for _, route := range routes {
+		maxVoterCount = max(maxVoterCount, route.Shard.CountVoters())
+		shardCounts[route.Shard.CountVoters()]++
 	}
+	if nodeCount < maxVoterCount {
+		warnings = append(warnings, fmt.Sprintf("the cluster has %s, so each shard has fewer than %d replicas; add nodes",
+			english.Plural(nodeCount, "node", ""), maxVoterCount))
+	}
+	delete(shardCounts, maxVoterCount)
+	for _, voterCount := range slices.Sorted(maps.Keys(shardCounts)) {
+		warnings = append(warnings, fmt.Sprintf("the cluster was upgraded while it grew, which has left %s with %d of %d voters; "+
+			"only an export and an import into a new cluster add voters", english.Plural(shardCounts[voterCount], "shard", ""),
+			voterCount, maxVoterCount))
+	}
+	return uint32(maxVoterCount), warnings
+}
+
+// listZoneWarnings names the zones whose failure would stop a shard.
+func listZoneWarnings(nodes []*pb.NodeStatus, routes []*pb.Route) (warnings []string) {
 	zonesByNode := map[identity.NodeID]string{}
 	for _, node := range nodes {
 		zonesByNode[identity.NodeID(node.NodeId)] = node.Zone

@@ -14,7 +14,7 @@ import (
 
 func TestNodeRefusesTheTablesOrLogOfAnotherNode(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 2})
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3})
 	node, peer, foreign := cluster.Nodes[0], cluster.Nodes[1], localtest.StartCluster(t, local.Options{NodeCount: 1}).Nodes[0]
 	require.NoError(t, errors.Join(node.Kill(), peer.Kill(), foreign.Kill()))
 	for _, name := range []string{"tables", "log"} {

@@ -254,13 +254,13 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 		network = config.Hooks.WrapTransport(network, server.loop)
 	}
 	nodeConfig := node.Config{
-		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
+		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID, ReplicationFactor: stored.ReplicationFactor},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory,
 		Budgets: makeStoreBudgets(config.MemoryBytes, descriptorLimit),
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		OnFailure: server.failNode, IsInitialized: stored.IsInitialized, JoinAddressCount: len(config.JoinAddresses),
+		OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
 	}
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}

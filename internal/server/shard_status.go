@@ -10,13 +10,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	replicapkg "github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/routing"
 )
-
-// targetVoterCount is the number of voters of a shard, in a cluster with at least as many nodes.
-const targetVoterCount = 5
 
 // shardReports holds what each node says about its replica of one shard.
 type shardReports map[identity.NodeID]*pb.ReplicaStatus
@@ -51,9 +47,8 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 		}
 	}
 
-	expectedVoterCount := min(targetVoterCount, len(nodes))
 	summarize := func(route *pb.Route) *pb.ShardStatus {
-		return summarizeShard(route, reports[route.GetShard().GetShardID()], lossNodeIDs[route.GetShard().GetId()], expectedVoterCount)
+		return summarizeShard(route, reports[route.GetShard().GetShardID()], lossNodeIDs[route.GetShard().GetId()])
 	}
 	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil))}
 	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
@@ -86,7 +81,9 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 		}
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
-	cluster.Warnings = listLayoutWarnings(nodes, routes.List(keyspan.Span{}))
+	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes),
+		slices.Concat(directoryRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
+	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
 	cluster.Warnings = append(cluster.Warnings, listHistoryConflicts(nodes, routes, directoryRoutes)...)
 	for _, node := range nodes {
 		for _, report := range node.GivenUpWrites {
@@ -132,12 +129,11 @@ func listDiscardedShards(descriptor *pb.ShardDescriptor, reports shardReports, r
 }
 
 // summarizeShard describes one shard. lossNodeIDs are the nodes that answer, but have lost their replica of it.
-func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32, expectedVoterCount int) *pb.ShardStatus {
+func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32) *pb.ShardStatus {
 	descriptor := route.GetShard()
 	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
 	var voterCount int
 	var waitReasons []string
-	isEveryLossUncertain := len(lossNodeIDs) == 0
 	nodeIDsByDiskFault := map[string][]uint32{}
 	for _, replica := range descriptor.GetReplicas() {
 		if !replica.IsVoter() {
@@ -162,7 +158,6 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		}
 		if report.HasLostData {
 			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
-			isEveryLossUncertain = isEveryLossUncertain && report.WaitReason == replicapkg.WaitReasonPossibleGrowth
 		}
 		if report.IsLeader && report.Route.Term >= route.Term {
 			shard.Route.LeaderNodeId = uint32(nodeID)
@@ -194,12 +189,10 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	switch {
 	case voterCount == 0:
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
-	case !hasQuorum && hasLostQuorum && !isEveryLossUncertain:
+	case !hasQuorum && hasLostQuorum:
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone; they first need a copy, and that needs the directory")
 	case !hasQuorum:
 		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
-	case shard.NeedsRecovery && hasLostQuorum && isEveryLossUncertain:
-		reasons = append(reasons, replicapkg.WaitReasonPossibleGrowth)
 	case shard.NeedsRecovery && hasLostQuorum:
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and an election needs 'tidemark recover'")
 	case shard.NeedsRecovery:
@@ -208,13 +201,11 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		reasons = append(reasons, "too few voters have a working disk")
 	case !hasLeader:
 		reasons = append(append(reasons, "no leader yet"), waitReasons...)
-	case voterCount < expectedVoterCount:
-		reasons = append(reasons, fmt.Sprintf("has %d of %d voters", voterCount, expectedVoterCount))
 	}
 	if len(shard.MissingNodeIds) > 0 {
 		reasons = append(reasons, "missing on "+formatNodes(shard.MissingNodeIds))
 	}
-	if len(shard.DataLossNodeIds) > 0 && !isEveryLossUncertain {
+	if len(shard.DataLossNodeIds) > 0 {
 		reasons = append(reasons, "data lost on "+formatNodes(shard.DataLossNodeIds))
 	}
 	if len(shard.UnverifiedNodeIds) > 0 {

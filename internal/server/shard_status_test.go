@@ -69,7 +69,7 @@ func TestShardAvailability(t *testing.T) {
 		{"VVVVVL", "LFFFF-", true, false, 2, ""},
 		{"VVVVOI", "LFFF-F", true, false, 1, "missing on node 5"},
 		{"VVVVOI", "LF--F-", false, false, 0, "no quorum"},
-		{"VVV", "LFF--", true, false, 1, "has 3 of 5 voters"},
+		{"VVV", "LFF--", true, false, 1, ""},
 		{"V", "L", true, false, 0, ""},
 	} {
 		nodes := newNodes(newDescriptor(2, "", "", test.roles), test.states)
@@ -107,7 +107,7 @@ func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
 		",,,,":      "^$",
 		"a,a,b,b,c": "^$",
 		"a,b,a,b,a": `^zone "a" holds the majority of 1 shard[^|]*$`,
-		",,":        "^the cluster has 3 nodes, so each shard has fewer than 5 replicas[^|]*$",
+		",,":        "^$",
 	} {
 		names := strings.Split(zones, ",")
 		nodes := newNodes(newDescriptor(2, "", "", "VVVVV"[:len(names)]), "LFFFF"[:len(names)])
@@ -116,4 +116,12 @@ func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
 		}
 		require.Regexp(t, expected, strings.Join(summarizeCluster(nodes, nil, false).Warnings, "|"))
 	}
+}
+
+func TestVoterCountsBelowTheReplicationFactorAreNamed(t *testing.T) {
+	routes := []*pb.Route{{Shard: newDescriptor(2, "", "m", "VVVVOI")}, {Shard: newDescriptor(3, "m", "", "VVVL")}}
+	replicationFactor, warnings := summarizeVoterCounts(4, routes)
+	require.EqualValues(t, 5, replicationFactor)
+	require.Regexp(t, `^the cluster has 4 nodes, so each shard has fewer than 5 replicas.*\|.*1 shard with 3 of 5 voters[^|]*$`,
+		strings.Join(warnings, "|"))
 }

@@ -71,7 +71,7 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	if err != nil {
 		return err
 	}
-	group.SetLimit(1 + memberCount/targetVoterCount)
+	group.SetLimit(1 + memberCount/pb.DefaultReplicationFactor)
 	err = job.forEachShard(ctx, span.GetKeySpan(), func(route *pb.Route, part keyspan.Span) error {
 		group.Go(func() error { return job.verifyShard(ctx, route, part, time.Time{}) })
 		return nil

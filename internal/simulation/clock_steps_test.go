@@ -121,7 +121,7 @@ func TestRequestIDFarFromTheClockIsRefused(t *testing.T) {
 func TestTwoFoundersRecoverFromOneWrongClock(t *testing.T) {
 	cluster := newCluster(Options{Log: getEventWriter()})
 	cluster.parameters = parameters{
-		machineCount: founderCount, missingFounderCount: 3, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
+		machineCount: founderCount, replicationFactor: 2, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
 		historyDuration: longHistory, erasureDeadline: 6 * longHistory, repairDelay: time.Hour, clockResolution: 1,
 	}
 	cluster.startMachines()

@@ -9,28 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// replaceDiskEarly gives a follower of the directory an empty disk at once. The directory accepts that the old one is destroyed only after its report
-// timeout, so the new node becomes an additional voter.
+// replaceDiskEarly gives a follower of the directory an empty disk at once. The new node registers first,
+// because the directory accepts that the old one is destroyed only after its report timeout.
 func (scenario *scenario) replaceDiskEarly() {
 	lost := scenario.machines[slices.IndexFunc(scenario.machines, func(machine *machine) bool { return !machine.node.Directory.IsLeader() })]
 	lost.powerOff(time.Millisecond)
 	scenario.damaged[lost.id] = true
 	lost.replaceDisk()
-	require.True(scenario.t, scenario.waitUntil(func() bool {
-		return slices.ContainsFunc(scenario.listShards(), func(shard *shardReplicas) bool {
-			incoming, _ := listVoterSets(shard.descriptor)
-			return len(incoming) > scenario.machineCount
-		})
-	}, time.Minute))
 }
 
 func makeSmallCluster(machineCount int) func(*parameters) {
 	return func(parameters *parameters) {
-		parameters.machineCount, parameters.missingFounderCount, parameters.shardCount = machineCount, founderCount-machineCount, 2
+		parameters.machineCount, parameters.replicationFactor, parameters.shardCount = machineCount, machineCount, 2
 	}
 }
 
-func TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded(t *testing.T) {
+func TestDestroyedVoterIsSwappedForItsReplacement(t *testing.T) {
 	for _, machineCount := range []int{3, 4} {
 		t.Run(fmt.Sprint(machineCount, " nodes"), func(t *testing.T) {
 			runScenario(t, makeSmallCluster(machineCount), func(scenario *scenario) {
@@ -82,7 +76,7 @@ func TestDestroyedVoterIsRemovedDuringFaults(t *testing.T) {
 				require.True(t, scenario.runUntil(func() bool {
 					return slices.ContainsFunc(scenario.listShards(), func(shard *shardReplicas) bool {
 						incoming, outgoing := listVoterSets(shard.descriptor)
-						return len(incoming) < len(outgoing)
+						return !slices.Equal(incoming, outgoing)
 					})
 				}, time.Minute))
 				scenario.faults = []Fault{FaultKill, FaultPowerLoss, FaultPause, FaultPartition, FaultDroppedMessages, FaultDelayedMessages}

@@ -12,9 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
-// maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
-const maxDamagedCount = 2
-
 func (fault Fault) damagesDisk() bool {
 	return slices.Contains([]Fault{
 		FaultCorruption, FaultOldDisk, FaultOldFiles, FaultMovedDisk, FaultEmptyDisk, FaultDamagedFile, FaultEmptyVolume, FaultForgottenRemoval,
@@ -41,7 +38,7 @@ func (cluster *cluster) scheduleDamage(delay time.Duration, damage func()) {
 
 // drawDamageTarget returns a running machine whose disk the fault model permits to damage, or nil.
 func (cluster *cluster) drawDamageTarget(preferred *machine) *machine {
-	if len(cluster.damaged) < maxDamagedCount || cluster.damaged[preferred.id] {
+	if len(cluster.damaged) < cluster.getMaxDamagedCount() || cluster.damaged[preferred.id] {
 		cluster.damaged[preferred.id] = true
 		return preferred
 	}
@@ -100,7 +97,7 @@ func (cluster *cluster) repeatRecovery() {
 		backup, replayMessages := target.copyDisk(), recordMessages(target, duration)
 		target.powerOff(time.Millisecond)
 		cluster.scheduleDamage(duration, func() {
-			if target.node == nil || len(cluster.damaged) == maxDamagedCount ||
+			if target.node == nil || len(cluster.damaged) == cluster.getMaxDamagedCount() ||
 				!slices.ContainsFunc(target.node.Store.AppendReplicas(nil), (*replica.Replica).IsLeader) {
 				return
 			}
@@ -217,7 +214,7 @@ func (cluster *cluster) damageFinalDisks() {
 		slices.SortStableFunc(candidates, func(left, right *machine) int { return scores[right.id] - scores[left.id] })
 	}
 	lossProbability := drawElement(cluster.random, 0.3, 1)
-	for _, target := range candidates[:min(maxDamagedCount-len(cluster.damaged), len(candidates))] {
+	for _, target := range candidates[:min(cluster.getMaxDamagedCount()-len(cluster.damaged), len(candidates))] {
 		cluster.damaged[target.id] = true
 		cluster.counts["disks damaged as the faults end"]++
 		target.stopRandomly(time.Millisecond)

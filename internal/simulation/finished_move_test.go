@@ -19,7 +19,7 @@ func TestFinishedMoveSurvivesPowerLossWithoutTheReplacedVoter(t *testing.T) {
 
 		stopped := []*machine{replaced}
 		for _, voter := range scenario.listVoters() {
-			if voter != incoming && len(stopped) <= maxDamagedCount {
+			if voter != incoming && len(stopped) <= scenario.getMaxDamagedCount() {
 				stopped = append(stopped, voter)
 			} else {
 				voter.powerOff(time.Millisecond)

@@ -227,7 +227,6 @@ func TestHistoryFollowsTheMajorityOfNodes(t *testing.T) {
 func TestHoldWaitsForTheFirstPolicyOfANewCluster(t *testing.T) {
 	for seed := range uint64(10) {
 		cluster := newCluster(Options{Seed: seed, Faults: []Fault{}})
-		cluster.growthDelay = time.Hour // The restart of a founder would end the call.
 		cluster.startMachines()
 		require.True(t, cluster.runUntil(func() bool { return len(cluster.listRunning()) > 0 }, time.Second))
 		created := &scenario{cluster: cluster, t: t}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -68,12 +69,19 @@ type parameters struct {
 	requestLifetime time.Duration
 	// exitDelay is how long a node keeps running after a fatal error.
 	exitDelay time.Duration
-	// growthDelay is when the operator begins to let one or two founders add voters.
-	growthDelay time.Duration
+	// replicationFactor replaces founderCount, unless it is zero.
+	replicationFactor int
 
-	maxSplitCount, missingFounderCount, largeWriteCount, extraRoundCount     int
+	maxSplitCount, largeWriteCount, extraRoundCount                          int
 	damagesFinalDisks, hasFaultyMinority, hasLargeClockErrors, hasWideWrites bool
 }
+
+func (drawn *parameters) getReplicationFactor() int {
+	return cmp.Or(drawn.replicationFactor, founderCount)
+}
+
+// getMaxDamagedCount returns the fault model's limit on disks that are lost, corrupted or rolled back.
+func (drawn *parameters) getMaxDamagedCount() int { return (drawn.getReplicationFactor() - 1) / 2 }
 
 func drawParameters(random *rand.Rand, options Options) parameters {
 	drawn := parameters{

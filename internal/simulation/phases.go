@@ -48,13 +48,13 @@ func (cluster *cluster) prepareFinalDamage() {
 		}
 	})
 	if cluster.hasVoterWithoutEntries {
-		cluster.withholdEntries(drawElement(random, cluster.machines[:founderCount]...))
+		cluster.withholdEntries(drawElement(random, cluster.machines[:cluster.getReplicationFactor()]...))
 		return
 	}
 	if random.IntN(2) == 0 {
 		return
 	}
-	lagging, lagDuration := drawElement(random, cluster.machines[:founderCount]...), drawDuration(random, duration/8, duration)
+	lagging, lagDuration := drawElement(random, cluster.machines[:cluster.getReplicationFactor()]...), drawDuration(random, duration/8, duration)
 	restartLead := drawDuration(random, time.Millisecond, 30*time.Millisecond)
 	cluster.world.Schedule(duration-lagDuration, func() {
 		deliveryProbability := drawElement(random, 0.05, 0.3)

@@ -35,7 +35,7 @@ var profiles = []profile{
 	{"commits", 4, configureCommits},
 	{"shards-ahead", 2, configureShardsAhead},
 	{"expiry", 3, configureExpiry},
-	{"founders", 3, configureFounders},
+	{"factors", 3, configureReplicationFactor},
 	{"large", 1, configureLargeValues},
 	{"rounds", 1, configureRounds},
 	{"minority", 1, configureMinority},
@@ -232,11 +232,20 @@ func configureExpiry(drawn *parameters, random *rand.Rand) {
 	drawn.requestLifetime, drawn.hasWideWrites = drawDuration(random, 20*time.Millisecond, time.Second), random.IntN(2) == 0
 }
 
-// configureFounders grows a cluster of one to four founders under faults. It has no redundancy for damaged disks.
-func configureFounders(drawn *parameters, random *rand.Rand) {
-	configureDenseFaults(drawn, random)
-	drawn.removeFaults(Fault.damagesDisk)
-	drawn.missingFounderCount = 1 + random.IntN(founderCount-1)
+// configureReplicationFactor runs shards of fewer than five voters, with as many damaged disks as their fault model permits.
+// Only an upgraded cluster has two or four.
+func configureReplicationFactor(drawn *parameters, random *rand.Rand) {
+	drawn.replicationFactor = drawElement(random, 1, 1, 2, 3, 3, 3, 3, 4)
+	if drawn.getMaxDamagedCount() == 0 {
+		configureDenseFaults(drawn, random)
+		drawn.removeFaults(Fault.damagesDisk)
+	} else {
+		drawElement(random, configureDenseFaults, configureDamage, configureRollbacks, configureFinalDamage)(drawn, random)
+	}
+	drawn.machineCount -= founderCount - drawn.replicationFactor
+	if drawn.replicationFactor == 1 {
+		drawn.machineCount = 1
+	}
 }
 
 // configureLargeValues sends entries and messages above the sizes at which they are split, retained or applied by a task.

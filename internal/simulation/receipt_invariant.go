@@ -1,15 +1,11 @@
 package simulation
 
 import (
-	"errors"
-	"path"
 	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
-	"github.com/wilvane/tidemark/internal/directory"
-	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -106,16 +102,13 @@ func (cluster *cluster) prepareLateRestore() (restore func()) {
 	target := drawElement(cluster.random, cluster.machines...)
 	backup := target.copyDisk()
 	return func() {
-		if cluster.failure != nil || len(cluster.machines) < 2*maxDamagedCount+1 || len(cluster.damaged) >= maxDamagedCount {
+		if cluster.failure != nil || len(cluster.damaged) >= cluster.getMaxDamagedCount() {
 			return
 		}
 		cluster.printEvent("node %d returns to a copy of its disk from before the erasure", target.id)
 		cluster.counts["disks restored after an erasure"]++
 		target.kill(time.Millisecond)
 		target.disk, target.isRolledBack, cluster.damaged[target.id] = backup, true, true
-		if cluster.missingFounderCount > 0 {
-			target.acceptLossOfSoleVoter()
-		}
 		stopsAtReport := cluster.random.IntN(2) == 0
 		cluster.runUntil(func() bool { return stopsAtReport && cluster.observed.isReportedDisk[backup] },
 			drawDuration(cluster.random, 2*time.Millisecond, 2*time.Second))
@@ -124,20 +117,5 @@ func (cluster *cluster) prepareLateRestore() (restore func()) {
 		cluster.runFor(downtime)
 		cluster.requireProgress(cluster.findProblem)
 		cluster.requireProgress(cluster.findUnerasedDisk)
-	}
-}
-
-// acceptLossOfSoleVoter takes the runbook's step for a disk from a time when the node was the only voter of a shard.
-func (machine *machine) acceptLossOfSoleVoter() {
-	hasPeers, err := directory.HasPeers(machine.disk, dataDirectory, machine.id, machine.seed)
-	if err == nil && !hasPeers {
-		machine.cluster.counts["losses accepted for a former sole voter"]++
-		var file env.File
-		if file, err = machine.disk.Create(path.Join(dataDirectory, "accept-data-loss")); err == nil {
-			err = errors.Join(file.Close(), machine.disk.SyncDirectory(dataDirectory))
-		}
-	}
-	if err != nil {
-		machine.cluster.reportFailure("accept the loss of node %d: %v", machine.id, err)
 	}
 }

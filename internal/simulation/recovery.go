@@ -49,8 +49,8 @@ func (cluster *cluster) checkRecovery() {
 	cluster.requireSuccess("a scan after the purge", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
 	if cluster.failure == nil && cluster.waitsForErasure {
 		purge := cluster.history.acknowledged[len(cluster.history.acknowledged)-1]
-		// The history of a shard that is ahead ends only after the clocks reach it. Two founders cannot outvote one wrong clock.
-		if cluster.hasLargeClockErrors || founderCount-cluster.missingFounderCount < 3 && slices.Contains(cluster.faults, FaultClockJump) {
+		// The history of a shard that is ahead ends only after the clocks reach it. Two voters cannot outvote one wrong clock.
+		if cluster.hasLargeClockErrors || cluster.getReplicationFactor() < 3 && slices.Contains(cluster.faults, FaultClockJump) {
 			cluster.world.AdvanceWallTime(max(hlc.Timestamp(purge.Commit).ToTime().Sub(cluster.world.GetWallTime()), 0))
 		}
 		cluster.requireProgress(func() error {
@@ -99,7 +99,7 @@ type shardReplicas struct {
 	// descriptor is the newest among them.
 	descriptor *pb.ShardDescriptor
 	infos      map[identity.NodeID]store.ReplicaInfo
-	// expectedCount is five, unless the cluster has fewer machines.
+	// expectedCount is the replication factor.
 	expectedCount int
 }
 
@@ -109,7 +109,7 @@ func (cluster *cluster) listShards() (shards []*shardReplicas) {
 			index := slices.IndexFunc(shards, func(shard *shardReplicas) bool { return shard.descriptor.Id == info.Descriptor.Id })
 			if index < 0 {
 				index = len(shards)
-				shards = append(shards, &shardReplicas{info.Descriptor, map[identity.NodeID]store.ReplicaInfo{}, min(founderCount, cluster.machineCount)})
+				shards = append(shards, &shardReplicas{info.Descriptor, map[identity.NodeID]store.ReplicaInfo{}, cluster.getReplicationFactor()})
 			}
 			shards[index].infos[machine.id] = info
 			if info.Descriptor.Generation > shards[index].descriptor.Generation {

@@ -12,7 +12,7 @@ import (
 const confirmationDelay = 500 * time.Millisecond
 
 // allowRecovery repeats `tidemark recover` until the run ends. It is safe once every machine is reachable,
-// because no more than maxDamagedCount voters of a shard are then missing or rolled back.
+// because no more than getMaxDamagedCount voters of a shard are then missing or rolled back.
 func (cluster *cluster) allowRecovery() {
 	cluster.counts["runs that needed tidemark recover"]++
 	cluster.runRecoverCommand()

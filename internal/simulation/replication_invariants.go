@@ -258,6 +258,10 @@ func listVoterSets(descriptor *pb.ShardDescriptor) (incoming, outgoing []uint64)
 
 func (cluster *cluster) checkVoterSets(local *durableCopy) {
 	expectedIncoming, expectedOutgoing := listVoterSets(local.state.VoterConfiguration)
+	if factor := cluster.getReplicationFactor(); len(expectedIncoming) != factor || len(expectedOutgoing) != factor {
+		cluster.reportFailure("wrong voter count: node %d has the configuration %s of shard %d, expected %d voters in each half",
+			local.node, describeMembers(local.state.VoterConfiguration), local.shard.id, factor)
+	}
 	incoming, outgoing := local.replica.ListVoterSets()
 	if len(outgoing) == 0 {
 		outgoing = incoming

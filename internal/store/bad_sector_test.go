@@ -42,7 +42,8 @@ func TestSnapshotOfABadSectorIsSentByAnotherLeader(t *testing.T) {
 	cluster, damaged, _ := startClusterWithBadSector(t)
 	info, _ := damaged.findReplica(testShardID)
 	cluster.runOperation(damaged, func(done func(*pb.Error)) {
-		damaged.store.AddReplica(testShardID, info.Descriptor.Generation, 6, 0, done)
+		damaged.store.AddReplica(testShardID, info.Descriptor.Generation, 6,
+			info.Descriptor.FindReplica(damaged.id%5+1).GetReplicaID(), done)
 	})
 	cluster.waitUntil("a snapshot on node 6", 2*snapshotChunkTimeout, func() bool { return cluster.nodes[5].store.stats.InstalledSnapshots > 0 })
 }

@@ -46,8 +46,6 @@ type testNode struct {
 	store      *Store
 	clusterID  identity.ClusterID
 	isAlone    bool
-	// joinAddressCount is one for a cluster of one node.
-	joinAddressCount int
 	// copyEndTime is when the node last finished a simulated copy of a large entry.
 	copyEndTime time.Duration
 }
@@ -93,7 +91,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
 	routes := routing.NewCache()
 	opened, err := Open(Options{
-		Routes: routes, JoinAddressCount: node.joinAddressCount,
+		Routes:    routes,
 		ClusterID: node.clusterID, IsInitialized: initialShards == nil && node.process != nil,
 		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
 		History: cmp.Or(cluster.history, 10*time.Second), ErasureDeadline: cmp.Or(cluster.erasureDeadline, 30*time.Second),

@@ -48,7 +48,9 @@ func TestRecordedRemovalCountsOnlyInItsHistory(t *testing.T) {
 			if isGivenUp {
 				cluster.requireValueOnReplica(node, "later", timestamp, "value")
 			} else {
-				require.Zero(t, node.store.GetStats().InstalledSnapshots)
+				// The only snapshot is for the new ID that the leader has given the voter.
+				require.EqualValues(t, 1, node.store.GetStats().InstalledSnapshots)
+				require.Equal(t, source.NextReplicaSequence, node.store.shardsByID[testShardID].replicaID.GetSequence())
 			}
 		})
 	}

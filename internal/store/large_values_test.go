@@ -64,7 +64,8 @@ func TestSnapshotsOfLargeValuesAreSentOnce(t *testing.T) {
 			options.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: leader.id, Loop: options.Loop, Transport: network, Liveness: options.Liveness})
 			for _, info := range leader.store.ListReplicas() {
 				cluster.runOperation(leader, func(done func(*pb.Error)) {
-					leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6, 0, done)
+					leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6,
+						info.Descriptor.FindReplica(leader.id%5+1).GetReplicaID(), done)
 				})
 			}
 			added, totalBytes := cluster.nodes[5].store, test.shardCount*test.rowCount*len(value)
@@ -129,7 +130,8 @@ func TestNodeWithLittleMemorySendsTwoSnapshotsAtOnce(t *testing.T) {
 	cluster.nodes[5].process.SetStalled(env.TaskFlush, true)
 	for _, info := range leader.store.ListReplicas() {
 		cluster.runOperation(leader, func(done func(*pb.Error)) {
-			leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6, 0, done)
+			leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6,
+				info.Descriptor.FindReplica(leader.id%5+1).GetReplicaID(), done)
 		})
 	}
 	cluster.world.RunFor(time.Second)

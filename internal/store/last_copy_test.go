@@ -28,7 +28,7 @@ func (cluster *testCluster) recoverShard() {
 // startSoleVoter returns a node with tables, and with one logged write in each of its last three segments.
 func startSoleVoter(t *testing.T, learners ...*pb.ReplicaDescriptor) (*testCluster, *testNode) {
 	cluster := &testCluster{t: t, world: simenv.NewWorld(1), memoryBytes: 2 << 20, erasureDeadline: time.Hour}
-	node := &testNode{id: 1, fileSystem: memfs.New(cluster.world.NewRandom()), witness: &raftlog.MemoryWitness{}, isAlone: true, joinAddressCount: 1}
+	node := &testNode{id: 1, fileSystem: memfs.New(cluster.world.NewRandom()), witness: &raftlog.MemoryWitness{}, isAlone: true}
 	cluster.nodes = []*testNode{node}
 	replicas := append([]*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, 1))}}, learners...)
 	cluster.startNode(node, &pb.ShardDescriptor{Id: uint64(testShardID), Generation: 1, NextReplicaSequence: 3, Replicas: replicas})

@@ -30,15 +30,6 @@ func (store *Store) CancelMove(id identity.ShardID) {
 	}
 }
 
-// RemoveVoter starts to remove a voter from a shard that this node leads.
-func (store *Store) RemoveVoter(id identity.ShardID, voter identity.ReplicaID, done func(*pb.Error)) {
-	if leader, failure := store.findReplica(id); failure != nil {
-		done(failure)
-	} else {
-		leader.RemoveVoter(voter, done)
-	}
-}
-
 // ObserveMembership passes a committed descriptor to the running replica of its shard, which may have missed the end of a move.
 func (store *Store) ObserveMembership(committed *pb.ShardDescriptor) {
 	if running, _ := store.findReplica(committed.GetShardID()); running != nil {

@@ -196,21 +196,13 @@ func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identit
 }
 
 // AddReplica adds a learner on node to a shard that this node leads, and then calls done. The
-// shard's leader completes the move: the learner becomes a voter, and replaces, if not zero, leaves.
+// shard's leader completes the move: the learner becomes a voter, and the voter replaces leaves.
 func (store *Store) AddReplica(id identity.ShardID, generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
 	if target, failure := store.findReplica(id); failure != nil {
 		done(failure)
 	} else {
 		target.AddReplica(generation, node, replaces, done)
 	}
-}
-
-// CheckGrowth reports why this node's replica of the directory shard admits no other node.
-func (store *Store) CheckGrowth() *pb.Error {
-	if target, failure := store.findReplica(identity.DirectoryShardID); failure == nil {
-		return target.CheckGrowth()
-	}
-	return nil
 }
 
 // PrepareToLead indexes the write buffers of the given shards, which their first reads would otherwise

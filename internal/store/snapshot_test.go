@@ -25,7 +25,8 @@ func TestSnapshotCarriesMetadataAboveMessageLimit(t *testing.T) {
 	}
 	info, _ := leader.findReplica(testShardID)
 	cluster.runOperation(leader, func(done func(*pb.Error)) {
-		leader.store.AddReplica(testShardID, info.Descriptor.Generation, 6, 0, done)
+		leader.store.AddReplica(testShardID, info.Descriptor.Generation, 6,
+			info.Descriptor.FindReplica(leader.id%5+1).GetReplicaID(), done)
 	})
 	added := cluster.nodes[5].store
 	cluster.waitUntil("a snapshot on node 6", 20*time.Second, func() bool { return added.stats.InstalledSnapshots > 0 })

@@ -43,8 +43,6 @@ type Options struct {
 	// InitialShards are created if the data directory has never held a replica.
 	InitialShards []*pb.ShardDescriptor
 	Budgets       Budgets
-	// JoinAddressCount is described in replica.HostOptions.
-	JoinAddressCount int
 	// History is how long overwritten and deleted versions stay readable.
 	History time.Duration
 	// ErasureDeadline is how long they may stay on disk. It exceeds History.
@@ -170,8 +168,8 @@ func Open(options Options) (*Store, error) {
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
-		MaxReadResultBytes: options.Budgets.ReadResultBytes, JoinAddressCount: options.JoinAddressCount,
-		MaxProposalBytes: int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
+		MaxReadResultBytes: options.Budgets.ReadResultBytes,
+		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
 	})
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())

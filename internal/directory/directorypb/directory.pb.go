@@ -26,7 +26,7 @@ const (
 type Founding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// One to five nodes, with the IDs 1 to n in order.
+	// As many nodes as the replication factor, with the IDs 1 to n in order.
 	Founders      []*Founder `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
 	SplitKeys     [][]byte   `protobuf:"bytes,3,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -633,9 +633,7 @@ type ClusterRecord struct {
 	// Ascending in both fields.
 	EndedRegressions []*EndedRegression `protobuf:"bytes,50,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
 	// The directory shard's epoch when this was written.
-	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set from the fifth registration until five nodes have reported after the latest one.
-	IsSmall       bool `protobuf:"varint,71,opt,name=is_small,json=isSmall,proto3" json:"is_small,omitempty"`
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,13 +715,6 @@ func (x *ClusterRecord) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
-}
-
-func (x *ClusterRecord) GetIsSmall() bool {
-	if x != nil {
-		return x.IsSmall
-	}
-	return false
 }
 
 // Record is one row of the directory shard, and one item of the change feed.
@@ -2605,15 +2596,13 @@ type ShardOrder struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardId    uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Add a replica, in place of replaces_id if that is set.
+	// Swap the voter replaces_id for a replica on this node.
 	AddNodeId  uint32 `protobuf:"varint,3,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
 	ReplacesId uint64 `protobuf:"varint,4,opt,name=replaces_id,json=replacesId,proto3" json:"replaces_id,omitempty"`
 	// Split at these keys.
 	SplitKeys [][]byte `protobuf:"bytes,5,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// Transfer the leadership.
 	LeaderNodeId uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	// Remove this voter, whose node is destroyed, without a replacement.
-	RemoveReplicaId uint64 `protobuf:"varint,7,opt,name=remove_replica_id,json=removeReplicaId,proto3" json:"remove_replica_id,omitempty"`
 	// Remove the learner.
 	CancelMove bool `protobuf:"varint,8,opt,name=cancel_move,json=cancelMove,proto3" json:"cancel_move,omitempty"`
 	// That of an operator's transfer.
@@ -2690,13 +2679,6 @@ func (x *ShardOrder) GetSplitKeys() [][]byte {
 func (x *ShardOrder) GetLeaderNodeId() uint32 {
 	if x != nil {
 		return x.LeaderNodeId
-	}
-	return 0
-}
-
-func (x *ShardOrder) GetRemoveReplicaId() uint64 {
-	if x != nil {
-		return x.RemoveReplicaId
 	}
 	return 0
 }
@@ -2965,7 +2947,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xca\x02\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -2976,8 +2958,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12S\n" +
 	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bis_small\x18G \x01(\bR\aisSmall\"\x82\x03\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epochJ\x04\bG\x10H\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -3151,7 +3132,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vis_repeated\x18) \x01(\bR\n" +
 	"isRepeated\x12#\n" +
 	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xc4\x02\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\"\x9e\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -3163,11 +3144,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"replacesId\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x05 \x03(\fR\tsplitKeys\x12$\n" +
-	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12*\n" +
-	"\x11remove_replica_id\x18\a \x01(\x04R\x0fremoveReplicaId\x12\x1f\n" +
+	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12\x1f\n" +
 	"\vcancel_move\x18\b \x01(\bR\n" +
 	"cancelMove\x12(\n" +
-	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x85\x01\n" +
+	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fenceJ\x04\b\a\x10\b\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
 	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\x97\x02\n" +

@@ -600,18 +600,6 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsSmall {
-		i--
-		if m.IsSmall {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb8
-	}
 	if len(m.EndedRegressions) > 0 {
 		for iNdEx := len(m.EndedRegressions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EndedRegressions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2683,11 +2671,6 @@ func (m *ShardOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.RemoveReplicaId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoveReplicaId))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.LeaderNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderNodeId))
 		i--
@@ -3212,9 +3195,6 @@ func (m *ClusterRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.IsSmall {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4000,9 +3980,6 @@ func (m *ShardOrder) SizeVT() (n int) {
 	}
 	if m.LeaderNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
-	}
-	if m.RemoveReplicaId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveReplicaId))
 	}
 	if m.CancelMove {
 		n += 2
@@ -5516,26 +5493,6 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSmall", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsSmall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10260,25 +10217,6 @@ func (m *ShardOrder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemoveReplicaId", wireType)
-			}
-			m.RemoveReplicaId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RemoveReplicaId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelMove", wireType)
@@ -12350,26 +12288,6 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSmall", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsSmall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17112,25 +17030,6 @@ func (m *ShardOrder) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderNodeId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemoveReplicaId", wireType)
-			}
-			m.RemoveReplicaId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RemoveReplicaId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -96,7 +96,7 @@ func (machine *Machine) handleAdmission(view *View, message Admission) (actions 
 	}
 	machine.admission = admission{message.Term, message.Index, message.HasLostEntries, message.Timestamp}
 	if message.HasLostEntries {
-		machine.record.IsIntact, machine.record.WasIntact = false, false
+		machine.record.IsIntact = false
 		actions = []Action{RecordLoss{}, RequestNewTerm{message.Term}}
 	}
 	return append(actions, machine.finishAdmission(view)...)

@@ -37,11 +37,8 @@ func (machine *Machine) MakeVoteRequest(voter identity.ReplicaID, term uint64, l
 
 // joinRecoveryElection makes the replica Unproven until it applies the winner's Rejoin. That keeps it from
 // completing an older election that holds a lost vote. The new incarnation ends every other request and permit.
-// candidateRejoin is this replica's latest Rejoin in the candidate's log, which can show that an intact disk is superseded.
-func (machine *Machine) joinRecoveryElection(view *View, incarnation Incarnation, candidateRejoin hlc.Timestamp) {
-	record := machine.GetRecord(view.AppliedRejoinTimestamp)
+func (machine *Machine) joinRecoveryElection(view *View, incarnation Incarnation) {
 	machine.Restart(incarnation, view.AppliedRejoinTimestamp)
-	machine.record.WasIntact = record.WasIntact || record.IsIntact && candidateRejoin <= record.RejoinTimestamp
 }
 
 func (machine *Machine) handleNomination(view *View, nomination Nomination) []Action {
@@ -50,7 +47,7 @@ func (machine *Machine) handleNomination(view *View, nomination Nomination) []Ac
 		view.Term > nomination.HighestTerm || view.Leader == machine.id || !isVoter(view.Voters, machine.id) {
 		return nil
 	}
-	machine.joinRecoveryElection(view, nomination.NextIncarnation, view.LoggedRejoins.GetTimestamp(machine.id))
+	machine.joinRecoveryElection(view, nomination.NextIncarnation)
 	machine.campaign = campaign{term: nomination.HighestTerm + 1, participants: nomination.Participants}
 	if MayGiveUpEntries(machine.campaign.participants) {
 		machine.campaign.term = max(machine.campaign.term, nomination.RecoveryTerm)
@@ -67,7 +64,7 @@ func (machine *Machine) handleVoteRequest(view *View, request VoteRequest) []Act
 	if request.Voter != machine.incarnation || request.Term <= view.Term || comparePositions(request.LastEntry, view.LastEntry) < 0 {
 		return nil
 	}
-	machine.joinRecoveryElection(view, request.NextIncarnation, request.VoterRejoin)
+	machine.joinRecoveryElection(view, request.NextIncarnation)
 	vote.Voter, vote.HasLostData = machine.incarnation, view.HasLostData
 	return []Action{AnswerVoteRequest{vote}}
 }

@@ -94,8 +94,6 @@ type VoteRequest struct {
 	LastEntry Position
 	// NextIncarnation is drawn by the receiver's host.
 	NextIncarnation Incarnation
-	// VoterRejoin is the timestamp of the receiver's latest Rejoin in the sender's log.
-	VoterRejoin hlc.Timestamp
 }
 
 // Vote accompanies a vote that Raft has granted.

@@ -135,10 +135,8 @@ var smallBounds = map[string]bounds{
 		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, rollbacks: 1}},
 	"known-losses": {voterCount: 3, maxTerm: 2, damagesMajority: true, permitsEveryRound: true,
 		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 1, powerLosses: 1, corruptions: 2}},
-	"pair-with-one-long-list": {voterCount: 2, maxTerm: 3, longListSet: 0b10,
+	"two-voters": {voterCount: 2, maxTerm: 3,
 		budget: budget{campaigns: 2, nominations: 2, writes: 1, rejoins: 1, restarts: 3}},
-	"pair-with-long-lists": {voterCount: 2, maxTerm: 3, longListSet: 0b11,
-		budget: budget{campaigns: 2, nominations: 2, writes: 1, rejoins: 1, restarts: 2, permits: 1}},
 	"permit": {voterCount: 3, maxTerm: 2, hasOnlyRecoveries: true,
 		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
 }

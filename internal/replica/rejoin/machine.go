@@ -49,8 +49,6 @@ type Record struct {
 	// IsIntact is true from when the replica is Current until it votes in a recovery election or finds
 	// entries missing. The host clears it at a start at which the witness does not match the log.
 	IsIntact bool
-	// WasIntact is true if only votes in recovery elections have cleared IsIntact. The host clears both together.
-	WasIntact bool
 	// RejoinTimestamp is that of the replica's last Rejoin that this disk applied while it was Current.
 	RejoinTimestamp hlc.Timestamp
 }
@@ -121,7 +119,7 @@ type Machine struct {
 // Open returns the machine of a replica that starts with record. A recorded loss overrides it.
 func Open(id identity.ReplicaID, incarnation Incarnation, record Record, isCoveredByLoss bool) Machine {
 	if isCoveredByLoss {
-		record.IsIntact, record.WasIntact = false, false
+		record.IsIntact = false
 	}
 	return Machine{id: id, incarnation: incarnation, record: record}
 }
@@ -189,12 +187,6 @@ func (machine *Machine) IsCurrent() bool { return machine.isCurrent }
 
 // IsIntact reports whether the replica is Intact, Current, or was admitted while Intact.
 func (machine *Machine) IsIntact() bool { return machine.record.IsIntact }
-
-// HasWitnessedDisk reports whether the disk has lost nothing on this machine since the replica was Current.
-// Unlike IsIntact, it outlasts a vote in a recovery election.
-func (machine *Machine) HasWitnessedDisk() bool {
-	return machine.record.IsIntact || machine.record.WasIntact
-}
 
 // GetIncarnation returns the replica's incarnation.
 func (machine *Machine) GetIncarnation() Incarnation { return machine.incarnation }

@@ -67,12 +67,6 @@ func (host host) getVoters() *pb.ShardDescriptor {
 	return host.applied.descriptor
 }
 
-func (host host) hasLongList() bool { return host.model.longListSet>>host.index&1 != 0 }
-
-func (host host) mayHaveMissedGrowth() bool {
-	return host.hasLongList() && !host.machine.HasWitnessedDisk()
-}
-
 func (host host) makeView() View {
 	preferredID := host.preferredID
 	view := View{
@@ -80,7 +74,7 @@ func (host host) makeView() View {
 		Term: host.term, LastEntry: host.last.getPosition(), CommitIndex: host.applied.index, AppliedIndex: host.applied.index,
 		HighestTimestamp: host.last.getOwnTimestamp(), LoggedRejoins: host.last,
 		AppliedRejoinTimestamp: host.applied.GetTimestamp(host.machine.id),
-		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses) || host.mayHaveMissedGrowth(),
+		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses),
 		IsPreferred:            func(left, _ identity.ReplicaID) bool { return left == preferredID },
 	}
 	if host.isLeader {
@@ -130,7 +124,7 @@ func (host host) stepMachine(event Event) (unsent Send) {
 		case RecordLoss:
 			host.hasLoss = true
 		case ClearLoss:
-			host.hasLoss, host.isDamaged, host.hasRebooted = false, false, false
+			host.hasLoss, host.isDamaged = false, false
 		}
 	}
 	host.record = host.machine.GetRecord(host.applied.GetTimestamp(host.machine.id))
@@ -172,7 +166,6 @@ func (host host) receiveMessage(received *message) {
 		if event.NextIncarnation = next; event.Voter != 0 && model.lacksRule(requestsNameVoters) {
 			event.Voter = present
 		}
-		event.VoterRejoin = received.rejoin.Timestamp
 		host.stepMachine(event)
 	case Vote:
 		if event.Voter == 0 && model.lacksRule(ordinaryVotesNameCandidate) ||
@@ -391,7 +384,7 @@ func (host host) restartOn(contents disk, hasWitness bool) {
 	host.becomeFollower()
 	host.disk, host.hasEarlyVoters = contents, false
 	if !hasWitness {
-		host.record.IsIntact, host.record.WasIntact, host.hasRebooted = false, false, host.hasLongList()
+		host.record.IsIntact = false
 	}
 	host.incarnationCount++
 	// A loss that was recorded for the child does not cover its parent.

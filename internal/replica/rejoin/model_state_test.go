@@ -98,8 +98,6 @@ type modelReplica struct {
 	isLeader bool
 	// isDamaged is true from a rollback until the replica has applied a Rejoin.
 	isDamaged bool
-	// hasRebooted is true for a replica of longListSet from a start without a witness until it has applied a Rejoin.
-	hasRebooted bool
 	// hasEarlyVoters is set if the process has left its applied joint configuration without the entry that ends it.
 	hasEarlyVoters bool
 }
@@ -320,12 +318,6 @@ func (model *model) dropStaleMessages(state *modelState) {
 
 // checkInvariants records the confirmations that are possible now, and any violation.
 func (model *model) checkInvariants(state *modelState) {
-	for index := range model.replicaCount {
-		if model.getHost(state, index).mayHaveMissedGrowth() != state.replicas[index].hasRebooted {
-			state.violation = "a reboot is not the only cause of a possible loss, or causes none"
-			return
-		}
-	}
 	for offset := range state.leaderships {
 		earlier, term := &state.leaderships[offset], uint64(offset+1)
 		for _, later := range state.leaderships[offset+1:] {

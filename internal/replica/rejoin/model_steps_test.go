@@ -66,8 +66,6 @@ type bounds struct {
 	damagesMajority bool
 	// permitsEveryRound lets a recovery election proceed without the voters that have not replied.
 	permitsEveryRound bool
-	// longListSet has the replicas that count a disk without a witness as having lost data, as in a shard that may have grown.
-	longListSet replicaSet
 }
 
 // stepVisitor explores the state after one replica performs a step. description may format operand.
@@ -306,7 +304,6 @@ func visitOperatorStep(self host, present replicaSet, visit stepVisitor) {
 		}
 		reports[peer.machine.id.GetNode()] = &pb.ReplicaStatus{
 			Route: &pb.Route{Shard: peer.applied.descriptor}, Incarnation: uint64(peer.machine.incarnation),
-			HasLostData: peer.mayHaveMissedGrowth(),
 		}
 	}
 	visit("is in the set %b that the operator is shown", int(present), func(next host) {

@@ -158,8 +158,6 @@ func (script *script) runLine(line string) string {
 		return machine.GetState().String()
 	case "state":
 		return machine.GetState().String()
-	case "witnessed":
-		return strconv.FormatBool(machine.HasWitnessedDisk())
 	case "record":
 		record := machine.GetRecord(view.AppliedRejoinTimestamp)
 		return fmt.Sprintf("%t %d", record.IsIntact, uint64(record.RejoinTimestamp))
@@ -205,7 +203,7 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 		return Nomination{term, parseParticipants(options.values["for"]), next, options.getNumber("recovery")}
 	case "request":
 		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")),
-			term, options.getPosition(), next, options.GetTimestamp(makeID(0))}
+			term, options.getPosition(), next}
 	case "vote":
 		return Vote{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")), term, options.isSet("lost")}
 	}
