@@ -193,7 +193,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
-| [A purge of large rows with many versions passed the size limit](bug-size-limit-overwritten-rows.md) | partly fixed |
+| [A purge of large rows with many versions passed the size limit](bug-size-limit-overwritten-rows.md) | fixed |
 | [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | partly fixed |
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |

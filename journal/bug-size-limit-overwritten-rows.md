@@ -1,6 +1,6 @@
 # A purge of large rows with many versions passed the size limit
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the fixes to tables and size estimates.
 
@@ -11,10 +11,14 @@ State: partly fixed
 **Fix:** An index record with the same separator as the previous one leads only to older versions of that key. The sample omits such blocks and subtrees, without reading
 them. A row then has about two candidate blocks in a table, however many versions it has. All 10 purges are refused on real processes.
 
-**What is left:** The index does not show rows that a later table or a tombstone has removed. If those, or rows above the cutoff, are nearly all of a span, the sample can still miss the
-few that the purge removes. One sampled block stands for about a sixteenth of the span's raw bytes in a table of rows above 1 MiB, and a 256th with small rows, whatever the limit.
-No fix was attempted. A bound by the limit would read the whole span, which [had stopped compaction](purge-size-estimates.md).
+**The second cause:** The index does not show rows that a later table or a tombstone has removed. The sample had at most 256 blocks or 16 MiB of a table, whatever the limit,
+so it missed the few remaining rows of a large span. The lookups of the sampled entries thinned out without a bound too.
 
-**Tests:** `TestSizeAndUsageCountRowsWithManyVersions` in `internal/lsm`. `TestSizeCountsTheFewRemainingRowsOfALargeSpan` has the remainder as an expected failure.
+**The second fix:** Both caps are gone: a sampled block or entry stands for about 1/128 of the limit at most. A small limit can then need the whole span, which
+[had stopped compaction](purge-size-estimates.md). So the estimate runs in pages of 1 MiB, each a task of its own, and ends after 4 s. The purge is then refused, and the
+error names `--allow-large`. If fewer than 16 pages ran in that time, the workers were busy, and the error is one that clients retry.
 
-**Cost:** One comparison for each index record that a sample passes.
+**Tests:** `TestSizeAndUsageCountRowsWithManyVersions` and `TestSizeCountsTheFewRemainingRowsOfALargeSpan` in `internal/lsm`, and
+`TestSizeCheckRefusesAPurgeThatItCannotDecide` in `internal/simulation`.
+
+**Cost:** One comparison for each index record that a sample passes. A table of more than twice the limit gets a larger sample than before.

@@ -16,9 +16,13 @@ import (
 func (shard *fixture) estimateCoveredBytes(cutoff hlc.Timestamp, limitBytes uint64, spans ...keyspan.Span) uint64 {
 	view := shard.AcquireView()
 	defer view.Release()
-	byteCount, err := view.EstimateCoveredBytes(SizeQuery{spans, cutoff, limitBytes, func() bool { return false }})
-	require.NoError(shard.t, err)
-	return byteCount
+	for estimate := view.NewSizeEstimate(SizeQuery{spans, cutoff, limitBytes}); ; {
+		isDone, err := estimate.ReadPage()
+		require.NoError(shard.t, err)
+		if isDone {
+			return estimate.GetByteCount()
+		}
+	}
 }
 
 func (shard *fixture) countCoveredBytes(cutoff hlc.Timestamp, spans ...keyspan.Span) (byteCount uint64) {
@@ -88,7 +92,8 @@ func TestSizeOfALargePurgeIsEstimatedFromFewBlocks(t *testing.T) {
 				t.Logf("%d channels, %d%% covered: %d bytes, estimated as %d with %d reads",
 					channelCount, percentage, expected, actual, readCount)
 				require.InDelta(t, expected, actual, float64(expected)/4)
-				require.Less(t, readCount, 2*maxSampledBlockCount)
+				// The table is 50/percentage times the limit, and a lookup may read a block again. Without a covered row, nothing is read.
+				require.LessOrEqual(t, readCount, min(percentage, 1)*(2*samplesPerLimit*50/max(percentage, 1)+100))
 			}
 			shard.publishCheckpoint(0)
 		}
@@ -96,9 +101,33 @@ func TestSizeOfALargePurgeIsEstimatedFromFewBlocks(t *testing.T) {
 		require.Equal(t, shard.countCoveredBytes(50, narrowSpan), shard.estimateCoveredBytes(50, 1<<30, narrowSpan))
 
 		readCount = 0
-		_, err := shard.AcquireView().EstimateCoveredBytes(SizeQuery{[]keyspan.Span{{}}, 100, 1 << 30, func() bool { return true }})
-		require.ErrorIs(t, err, ErrCancelled)
+		shard.deleteRange("", "", hlc.Timestamp(messageCount))
+		estimate := shard.peekView().NewSizeEstimate(SizeQuery{[]keyspan.Span{{}}, 100, 1})
 		require.Zero(t, readCount)
+		isDone, err := estimate.ReadPage()
+		require.NoError(t, err)
+		require.False(t, isDone)
+		require.Less(t, readCount, 150, "a page of an estimate that needs every block")
+	}
+}
+
+func TestSizeCountsTheFewRemainingRowsOfALargeSpan(t *testing.T) {
+	const tenantCount, remainingRowCount = 4, 2
+	// Large rows need every block of the span, and small ones also a lookup of every entry.
+	for valueBytes, rowCount := range map[int]int{16 << 10: 2000, 10: 70_000} {
+		shard, value := newFixture(t), make([]byte, valueBytes)
+		for index := range tenantCount * rowCount {
+			shard.Put(fmt.Appendf(nil, "%d/%05d", index/rowCount, index%rowCount), value, 1, tombstone.RequestID{})
+		}
+		shard.publishCheckpoint(0)
+		for tenant := range tenantCount {
+			for row := range rowCount - remainingRowCount {
+				shard.Delete(fmt.Appendf(nil, "%d/%05d", tenant, row), 2, tombstone.RequestID{})
+			}
+			span, expected := makeSpan(fmt.Sprint(tenant), fmt.Sprint(tenant+1)), uint64(remainingRowCount*(len("0/00000")+valueBytes))
+			require.Equal(t, expected, shard.countCoveredBytes(2, span))
+			require.Equal(t, expected, shard.estimateCoveredBytes(2, expected-1, span))
+		}
 	}
 }
 

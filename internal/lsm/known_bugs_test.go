@@ -147,21 +147,3 @@ func TestPurgeAmongManyCompressibleRowsFreesItsSpace(t *testing.T) {
 	require.True(t, isPurgeReclaimed(t, 0, 0))
 	assert.True(knownbug.ExpectFailure(t, "compressible-rows-hide-garbage"), isPurgeReclaimed(t, 4096, 16<<10))
 }
-
-func TestSizeCountsTheFewRemainingRowsOfALargeSpan(t *testing.T) {
-	const tenantCount, rowCount, remainingRowCount, valueBytes = 4, 2000, 2, 16 << 10
-	shard, value := newFixture(t), make([]byte, valueBytes)
-	for index := range tenantCount * rowCount {
-		shard.Put(fmt.Appendf(nil, "%d/%04d", index/rowCount, index%rowCount), value, 1, tombstone.RequestID{})
-	}
-	shard.publishCheckpoint(0)
-	expectation := knownbug.ExpectFailure(t, "size-limit-overwritten-rows")
-	for tenant := range tenantCount {
-		for row := range rowCount - remainingRowCount {
-			shard.Delete(fmt.Appendf(nil, "%d/%04d", tenant, row), 2, tombstone.RequestID{})
-		}
-		span := makeSpan(fmt.Sprint(tenant), fmt.Sprint(tenant+1))
-		require.Greater(t, shard.countCoveredBytes(2, span), uint64(remainingRowCount*valueBytes))
-		assert.Greater(expectation, shard.estimateCoveredBytes(2, valueBytes, span), uint64(valueBytes))
-	}
-}

@@ -140,10 +140,7 @@ func TestEstimatesCompareWithTheOrigin(t *testing.T) {
 	shard.loadKeys(3, 5, "b")
 	shard.publishCheckpoint(0)
 	shard.loadKeys(2, 6, "c")
-	query := SizeQuery{Spans: []keyspan.Span{{}}, Cutoff: 2, LimitBytes: 100, IsCancelled: func() bool { return false }}
-	coveredBytes, err := shard.peekView().EstimateCoveredBytes(query)
-	require.NoError(t, err)
-	require.EqualValues(t, 2*len("aa@1"), coveredBytes)
+	require.EqualValues(t, 2*len("aa@1"), shard.estimateCoveredBytes(2, 100, keyspan.Span{}))
 	require.False(t, shard.FreesSpace(0, 6, 0))
 	shard.purgeAll(2, 7)
 	require.True(t, shard.FreesSpace(6, 7, 0))

@@ -15,11 +15,11 @@ func (sampler *lookupSampler) beginSource(exactCount int) {
 	sampler.candidateCount, sampler.exactCount = 0, exactCount
 }
 
-// chooseEntry returns the number of entries that the next one represents, or zero to skip it.
+// chooseEntry returns the number of entries that the next one represents, at most maxInterval, or zero to skip it.
 // A large entry is chosen more often, because a few of them can be most of the bytes.
-func (sampler *lookupSampler) chooseEntry(entryBytes int) int {
+func (sampler *lookupSampler) chooseEntry(entryBytes, maxInterval int) int {
 	const typicalEntryBytes = 1 << 10
-	interval := 1 + sampler.candidateCount/sampler.exactCount/(1+entryBytes/typicalEntryBytes)
+	interval := min(1+sampler.candidateCount/sampler.exactCount/(1+entryBytes/typicalEntryBytes), maxInterval)
 	if sampler.candidateCount++; sampler.phase.ChooseIndex(interval) != 0 {
 		return 0
 	}

@@ -64,7 +64,7 @@ func (sample *usageSample) addEntry(entry *table.Entry, weight float64) bool {
 		return true
 	}
 	entryBytes := len(entry.Key) + len(entry.Value)
-	interval := sample.lookups.chooseEntry(entryBytes)
+	interval := sample.lookups.chooseEntry(entryBytes, math.MaxInt)
 	if interval == 0 {
 		return true
 	}

@@ -2,7 +2,6 @@ package purge
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -10,11 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -47,7 +44,7 @@ type limitCheck struct {
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
 // many bytes. It asks the shards' leaders for their uncompressed sizes, and for an estimate of the covered
-// rows only if those exceed the limit. Its time does not depend on the number of rows.
+// rows only if those exceed the limit. It also refuses if that estimate needs longer than samplingTimeout.
 func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
 	check := &limitCheck{service: service, spans: spans, cutoff: cutoff, limits: service.getLimits()}
 	parts := service.divideByShard(spans)
@@ -101,6 +98,8 @@ func (check *limitCheck) checkSize(parts []shardPart, done func(*pb.Error)) {
 			case covered.ByteCount > maxBytes:
 				done(check.refusePurge("the purge removes an estimated %d bytes or more, above the limit of %d (%s)",
 					covered.ByteCount, maxBytes, humanize.IBytes(maxBytes)))
+			case covered.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+				done(check.refusePurge("%s", covered.Error.Message))
 			case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= maxBytes:
 				done(covered.Error)
 			default: // The verdict depends on the outcome of cross-shard writes.
@@ -202,19 +201,9 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			respond(&purgepb.MeasureResponse{ByteCount: byteCount, Limits: service.getLimits()})
 			return
 		}
-		deadline, preparedBytes := options.Loop.GetMonotonicTime()+estimateTimeout, sumPreparedPuts(machine, request.Spans, cutoff)
-		options.Executor.Submit(env.TaskInspect, func() {
-			byteCount, err := estimateCoveredBytes(machine, request, func() bool { return options.Loop.GetMonotonicTime() > deadline })
-			options.Loop.Post(func() {
-				response := &purgepb.MeasureResponse{ByteCount: byteCount, PreparedByteCount: preparedBytes}
-				if err != nil {
-					if !errors.Is(err, lsm.ErrClosed) && !errors.Is(err, lsm.ErrCancelled) {
-						options.Store.ReportStorageError(machine, err)
-					}
-					response = &purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
-				}
-				respond(response)
-			})
+		preparedBytes := sumPreparedPuts(machine, request.Spans, cutoff)
+		service.estimateCoveredBytes(machine, request, func(byteCount uint64, failure *pb.Error) {
+			respond(&purgepb.MeasureResponse{Error: failure, ByteCount: byteCount, PreparedByteCount: preparedBytes})
 		})
 	}
 	if request.LimitBytes == 0 { // The upper bound includes prepared writes, so it does not wait for them.
@@ -238,20 +227,6 @@ func sumPreparedPuts(machine *shard.Machine, spans []*pb.Span, through hlc.Times
 		}
 	}
 	return byteCount
-}
-
-// estimateCoveredBytes omits prepared writes.
-func estimateCoveredBytes(machine *shard.Machine, request *purgepb.MeasureRequest, isCancelled func() bool) (uint64, error) {
-	view := machine.GetTree().AcquireView()
-	if view == nil {
-		return 0, lsm.ErrClosed
-	}
-	defer view.Release()
-	query := lsm.SizeQuery{Cutoff: hlc.Timestamp(request.Cutoff), LimitBytes: request.LimitBytes, IsCancelled: isCancelled}
-	for _, span := range request.Spans {
-		query.Spans = append(query.Spans, span.GetKeySpan())
-	}
-	return view.EstimateCoveredBytes(query)
 }
 
 // getHull returns the smallest span that contains one or more sorted, disjoint spans.

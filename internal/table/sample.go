@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -19,24 +20,54 @@ func (phase *SamplePhase) ChooseIndex(count int) int {
 // boundaryBlockCount is the number of blocks that can overlap a span by their index keys and yet hold none of its entries.
 const boundaryBlockCount = 2
 
-// SampleEntries reads about blockCount small and blockCount large data blocks, evenly spread over spans, which are sorted and
-// disjoint. It calls visit with each of their entries, in the spans or not, until visit returns false. weight is
-// the number of entries that one represents, and is 1 if every block is read. It bypasses the block cache, and may omit
-// versions that are not the table's newest of their key.
-func (table *Table) SampleEntries(spans []keyspan.Span, blockCount int, visit func(entry *Entry, weight float64) bool) error {
-	sampler := blockSampler{table: table, spans: spans, visit: visit}
+// SampleVisitor receives an entry and the number of entries that it represents. It returns false to end the sampling.
+type SampleVisitor = func(entry *Entry, weight float64) bool
+
+// SampleEntries visits the entries of every block that NewSampler chooses.
+func (table *Table) SampleEntries(spans []keyspan.Span, blockCount int, visit SampleVisitor) error {
+	for sampler := table.NewSampler(spans, blockCount); ; {
+		isDone, err := sampler.ReadBlock(visit)
+		if isDone {
+			return err
+		}
+	}
+}
+
+// NewSampler chooses about blockCount small and blockCount large data blocks, evenly spread over spans, which are sorted and
+// disjoint. Their entries may be outside the spans. The weights are 1 if it chooses every block. It bypasses the block
+// cache, and may omit versions that are not the table's newest of their key.
+func (table *Table) NewSampler(spans []keyspan.Span, blockCount int) *Sampler {
+	sampler := &Sampler{table: table, spans: spans}
 	// An equal share for each index block would skip data blocks of a full one, although all would fit.
 	limit := blockCount + boundaryBlockCount
-	classes := []blockClass{largeBlocks, smallBlocks}
+	classes := []blockClass{smallBlocks, largeBlocks}
 	if sampler.countBlocks(table.root, table.Span.Start, table.height, limit) <= limit {
 		classes = []blockClass{allBlocks}
 	}
-	for _, sampler.class = range classes {
-		if sampler.err != nil || !sampler.sampleChildren(table.root, table.Span.Start, table.height, blockCount, 1) {
-			break
+	for _, class := range classes {
+		if sampler.err == nil {
+			sampler.chooseChildren(table.root, chosenSubtree{sampledChild{lowerBound: table.Span.Start}, class, table.height, blockCount, 1})
 		}
 	}
-	return sampler.err
+	return sampler
+}
+
+// ReadBlock visits the entries of the next chosen data block. isDone is set if there is none, if visit has returned
+// false, and with an error.
+func (sampler *Sampler) ReadBlock(visit SampleVisitor) (isDone bool, _ error) {
+	for sampler.err == nil && len(sampler.unread) > 0 {
+		next := sampler.unread[len(sampler.unread)-1]
+		sampler.unread = sampler.unread[:len(sampler.unread)-1]
+		if next.height == 0 {
+			return sampler.visitDataBlock(next, visit)
+		}
+		var index *block
+		index, sampler.err = sampler.reader.readBlock(sampler.table, next.handle, true, ReadBlocking)
+		if sampler.err == nil {
+			sampler.chooseChildren(index, next)
+		}
+	}
+	return true, sampler.err
 }
 
 // blockClass selects the data blocks of one pass. Large blocks may hold most of the bytes, and small ones most of the entries.
@@ -48,15 +79,16 @@ const (
 	largeBlocks                   // They are sampled by decoded length.
 )
 
-type blockSampler struct {
-	table  *Table
-	spans  []keyspan.Span
-	visit  func(*Entry, float64) bool
+// Sampler reads a stratified sample of a table, block by block. It holds no resource.
+type Sampler struct {
+	table *Table
+	spans []keyspan.Span
+	// unread is a stack.
+	unread []chosenSubtree
 	phase  SamplePhase
 	reader blockReader
 	leaf   block
 	err    error
-	class  blockClass
 }
 
 // sampledChild is a subtree that overlaps the spans.
@@ -69,48 +101,57 @@ type sampledChild struct {
 	size  int64
 }
 
-// sampleChildren divides the children of an index block into about blockCount strata, and enters one
-// child of each, with a probability proportional to its size. It returns false to end the sampling.
-func (sampler *blockSampler) sampleChildren(parent *block, lowerBound []byte, height, blockCount int, weight float64) bool {
-	children, totalSize := sampler.listSizedChildren(parent, lowerBound, height)
+// chosenSubtree has height levels of index blocks, and represents weight subtrees. About blockCount of its data blocks are read.
+type chosenSubtree struct {
+	sampledChild
+	class              blockClass
+	height, blockCount int
+	weight             float64
+}
+
+// chooseChildren divides the children of parent, the root of subtree, into about blockCount strata, and adds one
+// child of each to unread, with a probability proportional to its size.
+func (sampler *Sampler) chooseChildren(parent *block, subtree chosenSubtree) {
+	class, blockCount, firstIndex := subtree.class, subtree.blockCount, len(sampler.unread)
+	children, totalSize := sampler.listSizedChildren(parent, subtree.lowerBound, subtree.height, class)
 	stratumCount := len(children)
-	if sampler.class != allBlocks {
+	if class != allBlocks {
 		stratumCount = min(stratumCount, blockCount)
 	}
 	for index := range stratumCount {
 		for group := children[index*len(children)/stratumCount : (index+1)*len(children)/stratumCount]; len(group) > 0; {
 			// Adjacent large blocks can be most of the bytes, so their strata are bounded by size too.
 			length, size, childBlockCount := 1, group[0].size, (blockCount+stratumCount-1)/stratumCount
-			for ; length < len(group) && (sampler.class != largeBlocks || size+group[length].size <= 2*totalSize/int64(blockCount)); length++ {
+			for ; length < len(group) && (class != largeBlocks || size+group[length].size <= 2*totalSize/int64(blockCount)); length++ {
 				size += group[length].size
 			}
-			if sampler.class == largeBlocks {
+			if class == largeBlocks {
 				childBlockCount = max(childBlockCount, int(int64(blockCount)*size/totalSize))
 			}
 			stratum := group[:length]
 			for offset := int64(sampler.phase.ChooseIndex(int(size))); offset >= stratum[0].size; stratum = stratum[1:] {
 				offset -= stratum[0].size
 			}
-			if !sampler.sampleChild(stratum[0], height-1, childBlockCount, weight*float64(size)/float64(stratum[0].size)) {
-				return false
-			}
+			weight := subtree.weight * float64(size) / float64(stratum[0].size)
+			sampler.unread = append(sampler.unread, chosenSubtree{stratum[0], class, subtree.height - 1, childBlockCount, weight})
 			group = group[length:]
 		}
 	}
-	return sampler.err == nil
+	slices.Reverse(sampler.unread[firstIndex:])
 }
 
-// listSizedChildren returns the children that overlap the spans and may hold blocks of the sampler's class, or none after an error.
-func (sampler *blockSampler) listSizedChildren(parent *block, lowerBound []byte, height int) (sized []sampledChild, totalSize int64) {
+// listSizedChildren returns the children that overlap the spans and may hold blocks of class, or none after an error.
+func (sampler *Sampler) listSizedChildren(parent *block, lowerBound []byte, height int,
+	class blockClass) (sized []sampledChild, totalSize int64) {
 	for _, child := range sampler.listChildren(parent, lowerBound) {
 		var largeBytes int64
-		if sampler.class != allBlocks {
+		if class != allBlocks {
 			if largeBytes, sampler.err = sampler.table.findLargeBytes(parent, child.index, height); sampler.err != nil {
 				return nil, 0
 			}
 		}
 		switch {
-		case sampler.class == largeBlocks:
+		case class == largeBlocks:
 			child.size = largeBytes
 		case height > 1: // The length of an index block follows its number of children.
 			child.size = child.handle.length
@@ -125,7 +166,7 @@ func (sampler *blockSampler) listSizedChildren(parent *block, lowerBound []byte,
 }
 
 // countBlocks returns the number of data blocks below parent that overlap the spans, or any number above limit if there are more.
-func (sampler *blockSampler) countBlocks(parent *block, lowerBound []byte, height, limit int) (count int) {
+func (sampler *Sampler) countBlocks(parent *block, lowerBound []byte, height, limit int) (count int) {
 	children := sampler.listChildren(parent, lowerBound)
 	if height == 1 || len(children) > limit {
 		return len(children)
@@ -144,7 +185,7 @@ func (sampler *blockSampler) countBlocks(parent *block, lowerBound []byte, heigh
 
 // listChildren returns the children that overlap the spans. It omits a child with the same separator as the previous one,
 // because that child holds only older versions of the previous one's last key.
-func (sampler *blockSampler) listChildren(parent *block, lowerBound []byte) (children []sampledChild) {
+func (sampler *Sampler) listChildren(parent *block, lowerBound []byte) (children []sampledChild) {
 	spans := sampler.spans
 	for index := range parent.getCount() {
 		spans = spans[sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(lowerBound) }):]
@@ -158,20 +199,16 @@ func (sampler *blockSampler) listChildren(parent *block, lowerBound []byte) (chi
 	return children
 }
 
-func (sampler *blockSampler) sampleChild(child sampledChild, height, blockCount int, weight float64) bool {
-	if height > 0 {
-		var index *block
-		index, sampler.err = sampler.reader.readBlock(sampler.table, child.handle, true, ReadBlocking)
-		return sampler.err == nil && sampler.sampleChildren(index, child.lowerBound, height, blockCount, weight)
-	}
-	if sampler.err = sampler.reader.fillBlock(&sampler.leaf, sampler.table, child.handle, false, readOnce); sampler.err != nil {
-		return false
+func (sampler *Sampler) visitDataBlock(chosen chosenSubtree, visit SampleVisitor) (isDone bool, _ error) {
+	if err := sampler.reader.fillBlock(&sampler.leaf, sampler.table, chosen.handle, false, readOnce); err != nil {
+		return true, err
 	}
 	var entry Entry
 	for index := range sampler.leaf.getCount() {
-		if entry.DecodeRecord(sampler.leaf.getRecord(index)); !sampler.visit(&entry, weight) {
-			return false
+		entry.DecodeRecord(sampler.leaf.getRecord(index))
+		if !visit(&entry, chosen.weight) {
+			return true, nil
 		}
 	}
-	return true
+	return false, nil
 }
