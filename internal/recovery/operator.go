@@ -31,6 +31,8 @@ type Survey struct {
 	Refusal error
 	// HasResumed is set if the survey has completed the delivery of an earlier run's plan.
 	HasResumed bool
+	// otherReports are those of the nodes in related clusters.
+	otherReports []*Report
 }
 
 // IsFrozen reports whether a node waits for a plan.
@@ -78,8 +80,8 @@ func (operator *Operator) collectReports(addresses []string, request *Request) (
 	}
 }
 
-// discoverNodes returns the reports of the endpoints and of every node that they lead to, and the endpoint with the latest cluster.
-func (operator *Operator) discoverNodes() (reports []*Report, endpoint *Report, _ error) {
+// discoverNodes returns the reports of the endpoints and of every node that they lead to, and those of the endpoints alone.
+func (operator *Operator) discoverNodes() (reports, endpoints []*Report, _ error) {
 	isVisited, hasReported := map[string]bool{"": true}, map[string]bool{}
 	for addresses := operator.Endpoints; len(addresses) > 0; {
 		for _, address := range addresses {
@@ -89,12 +91,12 @@ func (operator *Operator) discoverNodes() (reports []*Report, endpoint *Report, 
 		if err != nil {
 			return nil, nil, err
 		}
-		if endpoint == nil && len(found) > 0 {
-			endpoint = slices.MaxFunc(found, compareHistoryLengths)
+		if endpoints == nil {
+			endpoints = found
 		}
 		addresses = nil
 		for _, report := range found {
-			if hasReported[report.Address] || report.ClusterIds[0] != endpoint.ClusterIds[0] {
+			if hasReported[report.Address] || report.ClusterIds[0] != endpoints[0].ClusterIds[0] {
 				continue
 			}
 			reports, hasReported[report.Address], isVisited[report.Address] = append(reports, report), true, true
@@ -105,10 +107,10 @@ func (operator *Operator) discoverNodes() (reports []*Report, endpoint *Report, 
 			}
 		}
 	}
-	if endpoint == nil {
+	if endpoints == nil {
 		return nil, nil, ErrUnreachable
 	}
-	return reports, endpoint, nil
+	return reports, endpoints, nil
 }
 
 func compareHistoryLengths(left, right *Report) int {
@@ -148,13 +150,13 @@ func findUndeliveredPlan(reports []*Report) *Plan {
 // SurveyCluster first completes the delivery of an interrupted run's plan. It then describes the latest successor of the endpoints'
 // cluster. If no plan exists for that, it prefers an earlier cluster whose nodes are frozen and have one.
 func (operator *Operator) SurveyCluster() (*Survey, error) {
-	reports, endpoint, err := operator.discoverNodes()
+	reports, endpoints, err := operator.discoverNodes()
 	undelivered := findUndeliveredPlan(reports)
 	if undelivered != nil {
 		if err := operator.deliverPlan(undelivered, reports); err != nil {
 			return nil, err
 		}
-		reports, endpoint, err = operator.discoverNodes()
+		reports, endpoints, err = operator.discoverNodes()
 	}
 	if err != nil {
 		return nil, err
@@ -164,14 +166,21 @@ func (operator *Operator) SurveyCluster() (*Survey, error) {
 	isSurveyed := map[uint64]bool{}
 	for _, first := range reports {
 		id := first.GetClusterID()
-		if isSurveyed[id] || !slices.Contains(first.ClusterIds, endpoint.GetClusterID()) && !slices.Contains(endpoint.ClusterIds, id) {
+		isRelated := func(endpoint *Report) bool {
+			return slices.Contains(first.ClusterIds, endpoint.GetClusterID()) || slices.Contains(endpoint.ClusterIds, id)
+		}
+		if isSurveyed[id] || !slices.ContainsFunc(endpoints, isRelated) {
 			continue
 		}
 		isSurveyed[id] = true
 		survey := &Survey{HasResumed: undelivered != nil}
 		survey.Reports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() != id })
+		survey.otherReports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() == id })
 		survey.Preview, survey.Refusal = MakePlan(survey.Reports, 0)
-		if survey.Refusal == nil && (latest == nil || survey.IsFrozen()) {
+		hasSuccessor := slices.ContainsFunc(reports, func(other *Report) bool {
+			return other.GetClusterID() != id && slices.Contains(other.ClusterIds, id)
+		})
+		if survey.Refusal == nil && (!hasSuccessor || survey.IsFrozen()) {
 			return survey, nil
 		}
 		latest = cmp.Or(latest, survey)
@@ -204,6 +213,10 @@ func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*P
 		case reports[index].HasLostData && !member.HasLostData:
 			return nil, fmt.Errorf("node %d has found a loss of data since the recovery was confirmed", member.NodeId)
 		}
+	}
+	// The survey can have seen a node with another run's plan, and that plan's other members before they froze.
+	if other := findUndeliveredPlan(slices.Concat(reports, survey.otherReports)); other != nil {
+		return nil, fmt.Errorf("another run of the command is founding cluster %d", other.SuccessorId)
 	}
 	plan, err := MakePlan(reports, successorID)
 	if err != nil {
