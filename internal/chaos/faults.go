@@ -51,7 +51,8 @@ type Faults struct {
 	// once it has synced that command above CrashPurgeCutoff, before it acknowledges or applies it.
 	CrashPurgeStep, CrashPurgeCutoff atomic.Int64
 	// HoldsApply keeps committed entries unapplied.
-	HoldsApply atomic.Bool
+	HoldsApply    atomic.Bool
+	PinnedLeaders PinnedLeaders
 }
 
 // NodeSet is a set of node IDs below 4,096.
@@ -90,7 +91,7 @@ func (faults *Faults) Clear() {
 	for _, value := range []*atomic.Int64{&faults.ClockOffset, &faults.SyncDelay, &faults.CapacityBytes, &faults.CrashCountdown, &faults.CrashPurgeStep} {
 		value.Store(0)
 	}
-	for _, flag := range []*atomic.Bool{&faults.IsDiskStalled, &faults.FailsSync, &faults.HoldsApply} {
+	for _, flag := range []*atomic.Bool{&faults.IsDiskStalled, &faults.FailsSync, &faults.HoldsApply, &faults.PinnedLeaders.IsEnabled} {
 		flag.Store(false)
 	}
 }

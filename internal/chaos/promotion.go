@@ -1,13 +1,11 @@
 package chaos
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,24 +47,14 @@ type promotion struct {
 	// lastCommits holds a recent commit timestamp of each shard.
 	lastCommits []atomic.Uint64
 	nextWriteID atomic.Uint64
-	isHeld      atomic.Bool
 	filler      []byte
 }
 
 func runPromotion(harness *Harness) {
 	rangeDeleteCount, backlogBytes := selectSize(harness, 50_000, 500), selectSize(harness, 256<<20, 2<<20)
-	// A short run may share a starved machine with other tests. A full run must keep its leader until the kill.
-	maxSetupCount := selectSize(harness, 1, 5)
 	measure := func(name string, shardCount, divisor int) float64 {
-		for interruptedCount := range maxSetupCount {
-			run := &promotion{name: name, shardCount: shardCount, rangeDeleteCount: rangeDeleteCount / divisor, backlogBytes: backlogBytes / divisor}
-			if elapsedMs, isMeasured := run.measurePromotion(harness); isMeasured {
-				harness.RecordMetric(name+"_interrupted_setup_count", float64(interruptedCount))
-				return elapsedMs
-			}
-		}
-		harness.Abort("an election or a flush interrupted each of %d attempts to build the backlog", maxSetupCount)
-		return 0
+		run := &promotion{name: name, shardCount: shardCount, rangeDeleteCount: rangeDeleteCount / divisor, backlogBytes: backlogBytes / divisor}
+		return run.measurePromotion(harness)
 	}
 	measure("many_shards", selectSize(harness, 75, 3), 1)
 	if !harness.IsShort {
@@ -118,7 +106,14 @@ func (run *promotion) sendWrites(byteCount, rangeDeleteCount int) {
 	})
 }
 
-// startCluster gives one node the leadership of every shard but the last, which holds no backlog.
+// selectLeader gives one node the leadership of every shard but the last, which holds no backlog.
+func (run *promotion) selectLeader(descriptor *pb.ShardDescriptor) *local.Node {
+	if len(descriptor.End) == 0 {
+		return run.followers[0]
+	}
+	return run.leader
+}
+
 func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 	config := harness.NewClusterConfig()
 	config.NodeMemoryBytes, config.Settings = selectSize[int64](harness, 1<<30, minNodeMemoryBytes), []string{disableBalancing}
@@ -130,48 +125,33 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 	run.session, run.filler, run.lastCommits = harness.newSession(), harness.drawBytes(1<<20), make([]atomic.Uint64, run.shardCount)
 	run.leader = harness.DrawNodes(1)[0]
 	run.followers = harness.ListOtherNodes(run.leader)
-	harness.transferLeaders(func(descriptor *pb.ShardDescriptor) *local.Node {
-		if len(descriptor.End) == 0 {
-			return run.followers[0]
-		}
-		return run.leader
-	})
 	bufferBudgetBytes = int(server.GetStoreMemoryBytes(config.NodeMemoryBytes) / 4)
 	run.keyCount = 2 * bufferBudgetBytes / promotionValueBytes / run.shardCount
 	return bufferBudgetBytes
 }
 
-// measurePromotion ends early if an election or a flush precedes the kill. Its calls are still checked.
-func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64, isMeasured bool) {
+func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	// A node starts to flush at three quarters of its budget.
 	bufferBytes := run.startCluster(harness) * 65 / 100
+	harness.pinLeaders(run.selectLeader) // Elections in progress end before the second call.
 	harness.PrintProgress("filling the write buffers")
 	for harness.SumCounter("store_engine_buffer_bytes", run.leader) < float64(bufferBytes) {
 		run.sendWrites(bufferBytes/20, 0)
 	}
-	harness.ComputeDigest(0) // It waits until every replica has applied those writes.
+	harness.ComputeDigest(0)             // It waits until every replica has applied those writes.
+	harness.pinLeaders(run.selectLeader) // A held follower that led would block the writes.
 	run.setHold(true)
-	stopWatching := run.watchLeader()
-	defer stopWatching()
 	harness.PrintProgress("logging a backlog that the followers do not apply")
 	run.sendWrites(run.backlogBytes, run.rangeDeleteCount)
 	digestTimestamp, err := run.scanRows(run.getShardSpan(0), client.ScanOptions{Limit: 1000})
 	harness.RequireNoError(err, "read from the old leader")
 	purges := run.startUndecidedPurges()
-	backlog := run.measureBacklog()
-	// The hold can end at any moment, so it is checked after the measurement.
-	if stopWatching(); !run.isHeld.Load() || backlog.bufferedBytes < 0.8*float64(bufferBytes) {
-		harness.PrintProgress("the leader lost a shard, or a follower flushed, before the kill")
-		run.setHold(false)
-		harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
-		run.checkHistory()
-		return 0, false
-	}
-	run.assertBacklog(backlog, bufferBytes)
+	run.assertBacklog(run.measureBacklog(), bufferBytes)
 
 	harness.PrintProgress("killing the leader of %d shards", run.shardCount)
 	startTime := time.Now()
 	harness.KillNodes(run.leader)
+	harness.unpinLeaders()
 	run.setHold(false)
 	harness.runConcurrently("read and write after the promotion", 2*run.shardCount, 2*run.shardCount, func(index int) error {
 		if index < run.shardCount {
@@ -184,30 +164,10 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64, isM
 	harness.ExpectTimedAtMost(run.name+"_promotion_ms", elapsedMs, promotionLimitMs)
 	harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
 	run.compareStates(digestTimestamp)
-	return elapsedMs, true
-}
-
-// watchLeader ends the hold if the leader loses a shard, as it may on a starved machine: a held
-// follower that leads would block the writes for ever.
-func (run *promotion) watchLeader() (stop func()) {
-	ctx, cancel := context.WithCancel(run.harness.Context)
-	admin := pb.NewAdminClient(run.harness.GetConnection(run.leader))
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for workload.SleepFor(ctx, 100*time.Millisecond) == nil {
-			if status, err := admin.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{}); err == nil && int(status.LeaderCount) < run.shardCount {
-				run.setHold(false)
-			}
-		}
-	})
-	return func() {
-		cancel()
-		watcher.Wait()
-	}
+	return elapsedMs
 }
 
 func (run *promotion) setHold(isHeld bool) {
-	run.isHeld.Store(isHeld)
 	for _, follower := range run.followers {
 		run.harness.GetFaults(follower).HoldsApply.Store(isHeld)
 	}
@@ -224,13 +184,11 @@ func (run *promotion) startUndecidedPurges() *errgroup.Group {
 		}
 		purges.Go(func() error {
 			_, err := run.sendWrite(write)
-			// A purge ends before the kill only if the last shard has moved to the leader, which applies it.
-			run.setHold(false)
 			return err
 		})
 	}
 	run.harness.WaitUntil("the purges are pending", recoveryTimeout, func() error {
-		if count := run.harness.SumCounter("coordinator_active_cross_shard_count", run.leader); count < undecidedPurgeCount && run.isHeld.Load() {
+		if count := run.harness.SumCounter("coordinator_active_cross_shard_count", run.leader); count < undecidedPurgeCount {
 			return fmt.Errorf("%v are", count)
 		}
 		return nil
@@ -260,7 +218,7 @@ func (run *promotion) measureBacklog() promotionBacklog {
 		harness.WaitUntil("the follower has logged the backlog", recoveryTimeout, func() error {
 			lastIndexes := run.getLastIndexes(follower)
 			for shardID, expected := range expectedIndexes {
-				if lastIndexes[shardID] < expected && run.isHeld.Load() {
+				if lastIndexes[shardID] < expected {
 					return fmt.Errorf("the log of shard %d on node %d ends at %d, expected %d", shardID, follower.ID, lastIndexes[shardID], expected)
 				}
 			}

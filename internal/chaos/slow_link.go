@@ -37,11 +37,16 @@ type heldMessages struct {
 }
 
 func (network *slowTransport) Send(to identity.NodeID, channel transport.Channel, parts ...[]byte) bool {
-	return network.holdMessage(to, channel, parts) || network.Transport.Send(to, channel, parts...)
+	return network.dropsMessage(channel, parts) || network.holdMessage(to, channel, parts) || network.Transport.Send(to, channel, parts...)
 }
 
 func (network *slowTransport) SendLazy(to identity.NodeID, channel transport.Channel, parts ...[]byte) bool {
-	return network.holdMessage(to, channel, parts) || network.Transport.SendLazy(to, channel, parts...)
+	return network.dropsMessage(channel, parts) || network.holdMessage(to, channel, parts) || network.Transport.SendLazy(to, channel, parts...)
+}
+
+func (network *slowTransport) dropsMessage(channel transport.Channel, parts [][]byte) bool {
+	pinned := &network.faults.PinnedLeaders
+	return channel == transport.ChannelReplica && pinned.IsEnabled.Load() && pinned.blocksMessage(bytes.Join(parts, nil))
 }
 
 // holdMessage reports whether it will send the message later.
