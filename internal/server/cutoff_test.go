@@ -21,28 +21,41 @@ func TestPurgeKeepsLaterPutsWhileTwoNodesArePaused(t *testing.T) {
 		_, err := pb.NewFleetClient(dialNode(t, leader)).TransferLeader(t.Context(), request)
 		require.NoError(t, err)
 	}
-	db, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()[3:4]})
-	require.NoError(t, err)
-	defer db.Close()
+	dial := func(cutoffTimeout time.Duration) *client.Client {
+		dialed, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()[3:4], CutoffTimeout: cutoffTimeout})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = dialed.Close() })
+		return dialed
+	}
+	db, longTimeoutClient := dial(client.DefaultCutoffTimeout), dial(pb.MaxCutoffTimeout)
 	var batch client.Batch
 	batch.DeleteRange(client.NewPrefixSpan([]byte("t/")))
-	_, err = db.Write(t.Context(), &batch)
+	_, err := db.Put(t.Context(), []byte("t/a"), nil)
+	require.NoError(t, err)
+	_, err = longTimeoutClient.Write(t.Context(), &batch)
 	require.NoError(t, err)
 	for _, node := range cluster.Nodes[:2] {
 		require.NoError(t, node.SendSignal(syscall.SIGSTOP))
 	}
 	purgeError := make(chan error, 1)
 	db.WriteAsync(t.Context(), &batch, func(_ client.WriteResult, err error) { purgeError <- err })
-	time.Sleep(200 * time.Millisecond) // The puts begin this long after the purge.
+	time.Sleep(client.DefaultCutoffTimeout) // The cutoff is now fixed, or never will be.
 	const putCount = 20
 	for index := range putCount {
 		_, err := db.Put(t.Context(), fmt.Appendf(nil, "t/z%d", index), []byte("message"))
 		require.NoError(t, err)
 	}
-	require.NoError(t, <-purgeError)
+	if err := <-purgeError; err != nil { // The simulation asserts that two paused nodes alone cause no timeout.
+		require.ErrorIs(t, err, client.ErrCutoffTimeout)
+	}
 	page, err := db.ScanPage(t.Context(), client.NewPrefixSpan([]byte("t/z")), client.ScanOptions{})
 	require.NoError(t, err)
 	require.Len(t, page.Rows, putCount)
+	_, err = longTimeoutClient.Write(t.Context(), &batch)
+	require.NoError(t, err)
+	page, err = db.ScanPage(t.Context(), client.NewPrefixSpan([]byte("t/z")), client.ScanOptions{})
+	require.NoError(t, err)
+	require.Empty(t, page.Rows)
 
 	require.NoError(t, cluster.Nodes[2].SendSignal(syscall.SIGSTOP))
 	require.Eventually(t, func() bool { // The signal takes effect asynchronously.
