@@ -12,29 +12,33 @@ import (
 )
 
 func TestPurgeWithoutATimelyCutoffSendsNoWrite(t *testing.T) {
-	for name, respond := range map[string]func() *pb.Response{
-		"silent":      func() *pb.Response { return nil },
-		"unavailable": func() *pb.Response { return newRefusal(pb.ErrorCode_ERROR_CODE_UNAVAILABLE) },
-	} {
-		cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response { return respond() })
-		result, err := cluster.dial(t, Options{}).DeleteRange(t.Context(), NewPrefixSpan([]byte("t/")))
-		require.ErrorIs(t, err, ErrCutoffTimeout, name)
-		require.Zero(t, result.Cutoff)
-		require.Empty(t, cluster.waitForWrites(t, 0))
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		for name, respond := range map[string]func() *pb.Response{
+			"silent":      func() *pb.Response { return nil },
+			"unavailable": func() *pb.Response { return newRefusal(pb.ErrorCode_ERROR_CODE_UNAVAILABLE) },
+		} {
+			cluster := startVirtualCluster(t, func(uint32, *pb.Request) *pb.Response { return respond() })
+			result, err := cluster.dial(t, Options{}).DeleteRange(t.Context(), NewPrefixSpan([]byte("t/")))
+			require.ErrorIs(t, err, ErrCutoffTimeout, name)
+			require.Zero(t, result.Cutoff)
+			require.Empty(t, cluster.waitForWrites(t, 0))
+		}
+	})
 }
 
 func TestCutoffTimeoutIsNotRetried(t *testing.T) {
-	var requestCount, sentTimeout atomic.Uint64
-	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
-		requestCount.Add(1)
-		sentTimeout.Store(request.GetTimestamp.GetCutoffTimeoutNanoseconds())
-		return newRefusal(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT)
+	runInVirtualTime(t, func(t *testing.T) {
+		var requestCount, sentTimeout atomic.Uint64
+		cluster := startVirtualCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+			requestCount.Add(1)
+			sentTimeout.Store(request.GetTimestamp.GetCutoffTimeoutNanoseconds())
+			return newRefusal(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT)
+		})
+		_, err := cluster.dial(t, Options{CutoffTimeout: 20 * time.Second}).DeleteRange(t.Context(), NewPrefixSpan([]byte("t/")))
+		require.ErrorIs(t, err, ErrCutoffTimeout)
+		require.LessOrEqual(t, requestCount.Load(), uint64(cutoffNodeCount))
+		require.EqualValues(t, 20*time.Second, sentTimeout.Load())
 	})
-	_, err := cluster.dial(t, Options{CutoffTimeout: 20 * time.Second}).DeleteRange(t.Context(), NewPrefixSpan([]byte("t/")))
-	require.ErrorIs(t, err, ErrCutoffTimeout)
-	require.LessOrEqual(t, requestCount.Load(), uint64(cutoffNodeCount))
-	require.EqualValues(t, 20*time.Second, sentTimeout.Load())
 }
 
 func TestRetentionMayReachBefore2020(t *testing.T) {

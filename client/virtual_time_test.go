@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// runInVirtualTime runs test with a clock that advances only while every goroutine waits, so that
+// a busy machine triggers no timeout. test must use startVirtualCluster instead of sockets.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))) // The clock starts below hlc.MinValidTimestamp.
+		test(t)
+	})
+}
+
+// virtualCluster is a scriptedCluster whose connections are in memory.
+type virtualCluster struct {
+	*scriptedCluster
+	listeners map[string]*bufconn.Listener
+}
+
+func startVirtualCluster(t *testing.T, script func(node uint32, request *pb.Request) *pb.Response) virtualCluster {
+	cluster := virtualCluster{&scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, script: script}, map[string]*bufconn.Listener{}}
+	for id := uint32(1); id <= 3; id++ {
+		address, listener, server := fmt.Sprintf("node%d.invalid:7400", id), bufconn.Listen(1<<20), grpc.NewServer()
+		pb.RegisterKeyValueServer(server, &scriptedNode{cluster: cluster.scriptedCluster, id: id})
+		cluster.servers[id], cluster.listeners[address] = server, listener
+		cluster.addresses = append(cluster.addresses, &pb.NodeAddress{NodeId: id, Address: address})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	return cluster
+}
+
+func (cluster virtualCluster) dial(t *testing.T, options Options) *Client {
+	options.DialOptions = append(options.DialOptions, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return cluster.listeners[address].DialContext(ctx)
+	}))
+	return cluster.scriptedCluster.dial(t, options)
+}
+
+// The simulation asserts that a healthy node answers within the rest of DefaultCutoffTimeout.
+func TestCutoffRequestReachesAHealthyNodeInTime(t *testing.T) {
+	const limit = 50 * time.Millisecond
+	for _, fault := range []string{"kill", "pause"} {
+		for _, faulty := range [][]uint32{{1}, {2}, {3}, {1, 2}, {1, 3}, {2, 3}} {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := startVirtualCluster(t, func(node uint32, _ *pb.Request) *pb.Response {
+					if slices.Contains(faulty, node) {
+						return nil
+					}
+					return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
+				})
+				client := cluster.dial(t, Options{})
+				for round := range 3 { // The first round opens the connections.
+					for _, node := range faulty {
+						if fault == "kill" && round == 1 {
+							cluster.servers[node].Stop()
+						}
+					}
+					startTime := time.Now()
+					_, err := client.GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
+					require.NoError(t, err, "%s of nodes %v", fault, faulty)
+					require.LessOrEqual(t, time.Since(startTime), limit, "%s of nodes %v", fault, faulty)
+				}
+			})
+		}
+	}
+}
+
+func TestWriteReachesTheNewLeaderInTime(t *testing.T) {
+	for fault, test := range map[string]struct{ electionTime, limit time.Duration }{
+		"kill": {30 * time.Millisecond, 100 * time.Millisecond}, "pause": {2 * routing.StallTimeout, 500 * time.Millisecond},
+	} {
+		runInVirtualTime(t, func(t *testing.T) {
+			var cluster virtualCluster
+			cluster = startVirtualCluster(t, func(node uint32, request *pb.Request) *pb.Response {
+				if node == 1 {
+					return nil
+				} else if cluster.leader == 1 {
+					return newRefusal(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+				}
+				return acknowledgeWrite(node, request)
+			})
+			result := startPut(t.Context(), cluster.dial(t, Options{}))
+			cluster.waitForWrites(t, 1)
+			startTime := time.Now()
+			cluster.mutex.Lock()
+			cluster.silentNode = 1
+			cluster.mutex.Unlock()
+			if fault == "kill" {
+				cluster.servers[1].Stop()
+			}
+			time.Sleep(test.electionTime)
+			cluster.electLeader(3)
+			require.NoError(t, <-result, fault)
+			require.LessOrEqual(t, time.Since(startTime), test.limit, fault)
+		})
+	}
+}
