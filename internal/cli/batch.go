@@ -41,6 +41,11 @@ The batch's puts survive its own range deletes.`,
 				return err
 			}
 			batch, spans, err := app.readBatch(input)
+			for _, span := range spans {
+				if err == nil && !allowsLarge {
+					err = refuseAllKeys(span.GetKeySpan())
+				}
+			}
 			if err != nil {
 				return newInputError("%s: %w", arguments[0], err)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,17 +79,20 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 	flags.spans.addTo(command)
 	set := command.Flags()
 	set.Var(&flags.cutoff, "cutoff", "remove the versions at or below this timestamp (default: now)")
-	set.Var(&flags.writtenBefore, "written-before", "remove the rows last written at least this long ago, such as 90d")
+	set.Var(retentionFlag{&flags.writtenBefore}, "written-before", "remove the rows last written at least this long ago, such as 30min, 90d or 1y")
 	set.Var(&flags.name, "name", "name the purge, so that running it again has no effect")
 	set.BoolVar(&flags.seals, "seal", false, "seal the spans and remove all of their rows at once, so that they stay empty")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "show what would be removed, and change nothing")
 	set.BoolVar(&flags.isConfirmed, "yes", false, "do not ask for confirmation")
-	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge above the cluster's size and shard count limits")
+	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge of all keys, or above the cluster's size and shard count limits")
 	return command
 }
 
 func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error {
 	spans, err := flags.spans.getSpans(app)
+	if err == nil && !flags.allowsLarge && !flags.isDryRun {
+		err = refuseAllKeys(spans...)
+	}
 	if err != nil {
 		return err
 	}
@@ -144,6 +148,14 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	}
 	batch.SetCutoff(cutoff)
 	return app.writeBatch(ctx, &batch, clientSpans...)
+}
+
+// refuseAllKeys fails for a purge without --allow-large that has a span without bounds, whatever the cluster's limits.
+func refuseAllKeys(spans ...keyspan.Span) error {
+	if slices.ContainsFunc(spans, keyspan.Span{}.Equal) {
+		return newInputError("the purge covers every key; check the spans, or pass --allow-large")
+	}
+	return nil
 }
 
 // choosePurgeCutoff returns the cutoff that flags select, or zero for a purge with a seal.
@@ -296,6 +308,9 @@ func (app *app) checkNameAndLimits(ctx context.Context, preview *purgePreview, s
 		cutoff = preview.Cutoff
 	}
 	_, err := app.checkPurge(ctx, spans, cutoff, flags, false)
+	if err == nil {
+		err = refuseAllKeys(spans...)
+	}
 	if err != nil && flags.isDryRun && getExitCode(err) == exitInvalidInput {
 		preview.Refusal = err.Error()
 		return nil

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/xhit/go-str2duration/v2"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 )
@@ -66,27 +65,6 @@ func (flag *timestampFlag) Set(text string) error {
 
 func (flag *timestampFlag) String() string { return strconv.FormatUint(uint64(*flag), 10) }
 func (*timestampFlag) Type() string        { return "timestamp" }
-
-// durationFlag is a non-negative flag value that also accepts days and weeks, such as 90d.
-type durationFlag time.Duration
-
-func (flag *durationFlag) Set(text string) error {
-	duration, err := str2duration.ParseDuration(text)
-	if err != nil || duration < 0 {
-		return errors.New("expected a duration with a unit, such as 500ms, 30s, 4h or 90d")
-	}
-	*flag = durationFlag(duration)
-	return nil
-}
-
-func (flag *durationFlag) String() string {
-	if *flag == 0 {
-		return "0"
-	}
-	return str2duration.String(time.Duration(*flag))
-}
-
-func (*durationFlag) Type() string { return "duration" }
 
 // sizeFlag is a flag value in bytes, such as 512MiB or 4GB.
 type sizeFlag int64

@@ -46,7 +46,7 @@ func newPurgeSettingsCommand(app *app) *cobra.Command {
 	}
 	command.Flags().Var(&maxBytes, "max-size", "a purge that removes more needs --allow-large")
 	command.Flags().Uint32Var(&maxShardCount, "max-shards", 0, "a purge that overlaps more shards needs --allow-large")
-	command.Flags().Var(&retention, "receipt-retention", "how long a receipt and its name are kept after erasure")
+	command.Flags().Var(retentionFlag{&retention}, "receipt-retention", "how long a receipt and its name are kept after erasure")
 	return command
 }
 

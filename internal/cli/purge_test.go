@@ -110,8 +110,8 @@ func TestServerEnforcesPurgeLimits(t *testing.T) {
 	runner.changePurgeSettings(cluster, "--max-shards", "2", "--max-size", "1000")
 
 	for expected, arguments := range map[string][]string{
-		"overlaps 3 shards, above the limit of 2":  {"delete-range", "--all", "--yes"},
-		"overlaps 3 shards":                        {"delete-range", "--all"},
+		"overlaps 3 shards, above the limit of 2":  {"delete-range", "--start", "a", "--unbounded-end", "--yes"},
+		"overlaps 3 shards":                        {"delete-range", "--start", "a", "--unbounded-end"},
 		"an estimated 1206 bytes or more, above":   {"delete-range", "--prefix", "a/", "--yes", "--name", "refused"},
 		"an estimated 1206 bytes":                  {"delete-range", "--start", "b", "--end", "d", "--yes"},
 		"above the limit of 1000 (1000 B); check ": {"batch", writeTestFile(t, `{"op": "delete_range", "prefix": "a/"}`)},
