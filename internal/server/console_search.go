@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +26,15 @@ const (
 
 // printedTuplePattern matches a tuple as describeSpan prints it.
 var printedTuplePattern = regexp.MustCompile(`^\s*(?:tuple\s*)?\((.*)\)\s*$`)
+
+// namePattern matches a query that is not clearly a key prefix or a tuple: it has a letter, no comma, and no final separator.
+var namePattern = regexp.MustCompile(`^[^,]*\pL([^,]*\pN)?\s*$`)
+
+type consoleSearchResult struct {
+	*consolePurgeList
+	// IsIdentified is set if the query is the name or ID of the first row.
+	IsIdentified bool `json:"is_identified"`
+}
 
 // servePurgeSearch lists the purges that match the parameter "query".
 func (console *console) servePurgeSearch(writer http.ResponseWriter, request *http.Request) {
@@ -44,7 +55,9 @@ func (console *console) servePurgeSearch(writer http.ResponseWriter, request *ht
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
 	}
-	encoded, err := json.Marshal(describePurges(purges, searchResultCount))
+	isIdentified := len(purges) > 0 && (purges[0].Name == query || purges[0].Name == strings.TrimSpace(query) ||
+		strings.EqualFold(purges[0].Id, strings.TrimSpace(query)))
+	encoded, err := json.Marshal(consoleSearchResult{describePurges(purges, searchResultCount), isIdentified})
 	writeConsoleResponse(writer, encoded, err)
 }
 
@@ -53,6 +66,9 @@ func (server *Server) searchPurges(ctx context.Context, query string) (found []*
 	catalog := server.newPurgeCatalog()
 	var identified *pb.Purge
 	named, err := catalog.FindByName(ctx, query)
+	if trimmed := strings.TrimSpace(query); named == nil && err == nil && trimmed != query {
+		named, err = catalog.FindByName(ctx, trimmed)
+	}
 	purgeID := strings.ToLower(strings.TrimSpace(query))
 	if _, isID := shardpb.ParsePurgeID(purgeID); isID && err == nil {
 		identified, err = catalog.FindByID(ctx, purgeID)
@@ -60,20 +76,14 @@ func (server *Server) searchPurges(ctx context.Context, query string) (found []*
 	if err != nil {
 		return nil, err
 	}
-	spans := []keyspan.Span{keyspan.FromPrefix([]byte(query))}
-	elements := query
-	if match := printedTuplePattern.FindStringSubmatch(query); match != nil {
-		elements = match[1]
-	}
-	if key, err := tuple.ParseKey(elements); err == nil {
-		start, end := tuple.GetSpan(key)
-		spans = append(spans, keyspan.Span{Start: start, End: end})
-	}
 	var overlapping []*pb.Purge
-	for _, span := range spans {
+	for _, span := range parseSearchSpans(query) {
 		page, err := catalog.List(ctx, &pb.ListPurgesRequest{Span: pb.NewSpan(span), Limit: searchResultCount + 1})
 		if err != nil {
 			return nil, err
+		}
+		if namePattern.MatchString(query) { // A name that never ran must not find the receipt of a purge of all keys.
+			page.Purges = slices.DeleteFunc(page.Purges, func(purge *pb.Purge) bool { return !mentionsPrefix(purge, span.Start) })
 		}
 		overlapping = append(overlapping, page.Purges...)
 	}
@@ -87,4 +97,30 @@ func (server *Server) searchPurges(ctx context.Context, query string) (found []*
 		return nil, err
 	}
 	return found, server.addErasureTimes(ctx, found)
+}
+
+// parseSearchSpans returns the spans that query can mean.
+func parseSearchSpans(query string) []keyspan.Span {
+	prefix := cmp.Or(strings.TrimSpace(query), query)
+	if unquoted, _ := strconv.Unquote(strings.TrimPrefix(prefix, "prefix ")); unquoted != "" {
+		prefix = unquoted
+	}
+	spans := []keyspan.Span{keyspan.FromPrefix([]byte(prefix))}
+	elements := query
+	if match := printedTuplePattern.FindStringSubmatch(query); match != nil {
+		elements = match[1]
+	}
+	if key, err := tuple.ParseKey(elements); err == nil {
+		start, end := tuple.GetSpan(key)
+		spans = append(spans, keyspan.Span{Start: start, End: end})
+	}
+	return spans
+}
+
+// mentionsPrefix reports whether prefix begins a key of purge or the start of one of its spans, or extends such a start.
+func mentionsPrefix(purge *pb.Purge, prefix []byte) bool {
+	return slices.ContainsFunc(purge.Keys, func(key []byte) bool { return bytes.HasPrefix(key, prefix) }) ||
+		slices.ContainsFunc(purge.Spans, func(span *pb.Span) bool {
+			return len(span.Start) > 0 && (bytes.HasPrefix(span.Start, prefix) || bytes.HasPrefix(prefix, span.Start))
+		})
 }

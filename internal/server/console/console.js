@@ -318,18 +318,32 @@ async function refreshPage() {
 /** Counts the searches, so that a slow one cannot replace the result of a later one. */
 let searchCount = 0;
 
+/** @param {Row} found */
+function describeSearch(found) {
+  if (!found.rows) return "No receipt matches: no purge has this name or ID. To search by key, end the prefix with its separator, or quote it.";
+  return `${found.is_identified ? "" : "No purge has this name or ID; these overlap it as a key prefix or tuple. "}As of ${formatTime(Date.now())}.`;
+}
+
+/** Shows the purges that match query, and follows them until they are erased. @param {string} query @param {number} searchNumber */
+async function refreshSearch(query, searchNumber) {
+  if (searchNumber !== searchCount) return;
+  const [list, caption] = await fetchJSON(`console/purges?${new URLSearchParams({ query })}`).then(
+    (found) => [found, describeSearch(found)],
+    (error) => [{}, `The search failed. ${error.message}`]);
+  if (searchNumber !== searchCount) return;
+  renderPurges("search", list, caption);
+  if (list.rows?.some((/** @type {Row} */ purge) => !purge.is_erased)) setTimeout(refreshSearch, REFRESH_MILLISECONDS, query, searchNumber);
+}
+
 /** @param {Event} event */
-async function searchPurges(event) {
+function searchPurges(event) {
   event.preventDefault();
   const query = /** @type {HTMLInputElement} */ (findElement("#query")).value;
   const searchNumber = ++searchCount;
   findElement("#search table").hidden = !query;
   if (!query) return;
   renderPurges("search", {}, "Searching…");
-  const [list, caption] = await fetchJSON(`console/purges?${new URLSearchParams({ query })}`).then(
-    (found) => [found, found.rows ? `As of ${formatTime(Date.now())}.` : "No receipt matches."],
-    (error) => [{}, `The search failed. ${error.message}`]);
-  if (searchNumber === searchCount) renderPurges("search", list, caption);
+  refreshSearch(query, searchNumber);
 }
 
 findElement("#search form").addEventListener("submit", searchPurges);
