@@ -23,6 +23,7 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"internal/workload", "internal/local", "internal/server"},
 	{"client", "internal/node"},
+	{"internal/load"},
 	{"internal/purge", "internal/access"},
 	{"internal/coordinator", "internal/directory"},
 	{"internal/store", "internal/placement"},

@@ -32,9 +32,12 @@ func (request *LoadRequest) Validate() *Error {
 	}
 	for index, row := range request.Rows {
 		failure := cmp.Or(validateKey("key", row.GetKey()), validateOrigin("timestamp", row.GetTimestamp()))
+		origin, _ := request.GetOrigin(row)
 		switch {
 		case failure != nil:
 			return newInvalidError("rows[%d].%s", index, failure.Message)
+		case origin == hlc.MinOrigin: // Clients raise earlier cutoffs to this one, so it must cover no row.
+			return newInvalidError("rows[%d] has the origin %d (1971-01-01), expected a later one", index, origin)
 		case len(row.Value) > MaxValueBytes:
 			return newInvalidError("rows[%d].value has %d bytes, above the limit of %d", index, len(row.Value), MaxValueBytes)
 		case index > 0 && bytes.Compare(request.Rows[index-1].Key, row.Key) >= 0:
@@ -54,7 +57,7 @@ func (request *LoadRequest) GetBatchBytes() (size int) {
 
 // GetOrigin returns the origin with which row is loaded, and whether that was lowered to as_of.
 func (request *LoadRequest) GetOrigin(row *Row) (origin hlc.Timestamp, isLowered bool) {
-	requested := cmp.Or(row.Timestamp, request.DefaultOrigin, request.AsOf)
+	requested := cmp.Or(row.GetTimestamp(), request.DefaultOrigin, request.AsOf)
 	return hlc.Timestamp(min(requested, request.AsOf)), requested > request.AsOf
 }
 
@@ -62,7 +65,7 @@ func (request *LoadRequest) GetOrigin(row *Row) (origin hlc.Timestamp, isLowered
 func (request *LoadRequest) CopyWithRows(rows []*Row) *LoadRequest {
 	return &LoadRequest{
 		Rows: rows, AsOf: request.AsOf, DefaultOrigin: request.DefaultOrigin, FillsAbsentKeys: request.FillsAbsentKeys,
-		AllowLostDeletes: request.AllowLostDeletes, UndonePurgeIds: request.UndonePurgeIds,
+		AllowLostDeletes: request.AllowLostDeletes, UndonePurgeIds: request.UndonePurgeIds, OmitsCoveredRows: request.OmitsCoveredRows,
 	}
 }
 
@@ -73,6 +76,15 @@ func ListKeys(rows []*Row) [][]byte {
 		keys[index] = row.Key
 	}
 	return keys
+}
+
+// NewPutRequest returns a write that needs the same permissions as a load of rows.
+func NewPutRequest(rows []*Row) *Request {
+	write := &WriteRequest{Mutations: make([]*Mutation, len(rows))}
+	for index, row := range rows {
+		write.Mutations[index] = &Mutation{Key: row.Key}
+	}
+	return &Request{Write: write}
 }
 
 // Validate returns an INVALID_ARGUMENT error if the job breaks a limit, or nil.

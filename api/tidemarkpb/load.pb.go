@@ -98,8 +98,10 @@ type LoadRequest struct {
 	AllowLostDeletes bool `protobuf:"varint,5,opt,name=allow_lost_deletes,json=allowLostDeletes,proto3" json:"allow_lost_deletes,omitempty"`
 	// Up to 1,000 purges that remove none of the rows. Each must have the state PURGE_STATE_UNDONE.
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With fills_absent_keys: a row that a known earlier deletion covers is DELETED or PURGED, and does not fail the call.
+	OmitsCoveredRows bool `protobuf:"varint,7,opt,name=omits_covered_rows,json=omitsCoveredRows,proto3" json:"omits_covered_rows,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -172,6 +174,13 @@ func (x *LoadRequest) GetUndonePurgeIds() []string {
 		return x.UndonePurgeIds
 	}
 	return nil
+}
+
+func (x *LoadRequest) GetOmitsCoveredRows() bool {
+	if x != nil {
+		return x.OmitsCoveredRows
+	}
+	return false
 }
 
 type LoadResponse struct {
@@ -619,14 +628,15 @@ var File_api_tidemarkpb_load_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xf3\x01\n" +
+	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xa1\x02\n" +
 	"\vLoadRequest\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12%\n" +
 	"\x0edefault_origin\x18\x03 \x01(\x06R\rdefaultOrigin\x12*\n" +
 	"\x11fills_absent_keys\x18\x04 \x01(\bR\x0ffillsAbsentKeys\x12,\n" +
 	"\x12allow_lost_deletes\x18\x05 \x01(\bR\x10allowLostDeletes\x12(\n" +
-	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\"\x84\x01\n" +
+	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12,\n" +
+	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\"\x84\x01\n" +
 	"\fLoadResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\x0e2\x17.tidemark.v1.LoadResultR\aresults\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12#\n" +

@@ -136,7 +136,7 @@ func (request *ScanRequest) Validate() *Error {
 	if failure := request.Span.Validate("span"); failure != nil {
 		return failure
 	}
-	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), validateTimestamp("written_after", request.WrittenAfter))
+	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), validateOrigin("written_after", request.WrittenAfter))
 }
 
 // Validate returns an INVALID_ARGUMENT error if the spans break a limit, or nil.
@@ -255,7 +255,7 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 	if request.Purge.GetSeal() {
 		return request.validateSeal()
 	}
-	return validateTimestamp("cutoff", request.Cutoff)
+	return validateOrigin("cutoff", request.Cutoff)
 }
 
 func (precondition *Precondition) validate() *Error {
@@ -269,7 +269,7 @@ func (precondition *Precondition) validate() *Error {
 	if failure := validateKey("precondition.key", precondition.Key); failure != nil {
 		return failure
 	}
-	return validateTimestamp("precondition.if_timestamp", precondition.IfTimestamp)
+	return validateOrigin("precondition.if_timestamp", precondition.IfTimestamp)
 }
 
 func (request *WriteRequest) validateID() *Error {

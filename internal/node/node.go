@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/load"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -133,7 +134,18 @@ func Start(config Config) (*Node, error) {
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})
+	node.Coordinator.SetShardLoader(load.New(load.Options{
+		NodeID: nodeID, Replicas: node.Store, Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
+		Authorize: node.authorizeLoad,
+	}).LoadIntoShard)
 	return node, nil
+}
+
+// authorizeLoad fails unless user may put the keys of rows.
+func (node *Node) authorizeLoad(_ identity.ShardID, user string, rows []*pb.Row) (failure *pb.Error) {
+	node.Access.Serve(user, pb.NewPutRequest(rows), func(response *pb.Response) { failure = response.Error },
+		func(_ *pb.Request, respond store.Responder) { respond(&pb.Response{}) })
+	return failure
 }
 
 func (node *Node) makeStoreOptions(config Config) store.Options {

@@ -89,8 +89,9 @@ func (machine *Machine) GetResultStats() ResultStats {
 	return ResultStats{MemoryBytes: activeBytes + table.sealed.getMemoryBytes(), UnpublishedBytes: table.sealed.unpublishedBytes}
 }
 
-// stageSegments makes the sealed results and the seals part of the tree's next checkpoint or split.
+// stageSegments makes the sealed results, the seals and the delete threshold part of the tree's next checkpoint or split.
 func (machine *Machine) stageSegments() {
+	machine.tree.SetDeleteThreshold(machine.state.DeleteThreshold)
 	machine.tree.SetMetadataSegments(append(machine.results.sealed.listStoredSegments(), machine.state.Seals.ListSegments()...))
 	machine.results.mutex.Lock()
 	defer machine.results.mutex.Unlock()

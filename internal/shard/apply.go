@@ -30,6 +30,8 @@ type Result struct {
 	IsPending bool
 	// Pending is the record of such a write. For a Decide, it holds the final decision, or none if the generation differs.
 	Pending *PendingWrite
+	// IsLoaded says, for each row of a Load, whether it was stored. The others need another filter.
+	IsLoaded []bool
 }
 
 // Outcome is what one call of Apply produced.
@@ -160,6 +162,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		machine.applyResolve(kind.Resolve)
 	case *shardpb.Command_Order:
 		result.Timestamp = machine.applyOrder(kind.Order)
+	case *shardpb.Command_Load:
+		err = machine.applyLoad(kind.Load, timestamp, result)
 	case *shardpb.Command_Cancel:
 		result.Error = machine.applyCancel(kind.Cancel)
 	case *shardpb.Command_Finish:
@@ -209,6 +213,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	if command.GetPassesUnresolvedWrites() && threshold > state.GetReadThreshold() {
 		state.readThreshold = threshold
 	}
+	state.advanceDeleteThreshold()
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
 }

@@ -41,7 +41,7 @@ func compressEntry(header, commands []byte) []byte {
 	if data[1] |= flagCompressed; summary.hasWrite {
 		data[entryHeaderBytes] = 1
 	}
-	return bytes.Clone(append(binary.LittleEndian.AppendUint64(data, uint64(summary.lowestPending)), compressed...))
+	return bytes.Clone(append(binary.LittleEndian.AppendUint64(data, uint64(summary.lowestWatermark)), compressed...))
 }
 
 // entryBody is what follows an entry's header.
@@ -79,5 +79,5 @@ func (body entryBody) getValueSummary() valueSummary {
 	if !body.isCompressed {
 		return summarizeValues(body.data)
 	}
-	return valueSummary{hasWrite: body.data[0] != 0, lowestPending: hlc.Timestamp(binary.LittleEndian.Uint64(body.data[1:]))}
+	return valueSummary{hasWrite: body.data[0] != 0, lowestWatermark: hlc.Timestamp(binary.LittleEndian.Uint64(body.data[1:]))}
 }

@@ -124,7 +124,7 @@ func ChangesDescriptor(command *shardpb.Command) bool {
 func mayBlock(command *shardpb.Command) bool {
 	switch command.Kind.(type) {
 	case *shardpb.Command_Write, *shardpb.Command_Decide, *shardpb.Command_Order, *shardpb.Command_Resolve, *shardpb.Command_Finish,
-		*shardpb.Command_Split, *shardpb.Command_ChangeSeals:
+		*shardpb.Command_Split, *shardpb.Command_ChangeSeals, *shardpb.Command_Load:
 		return true
 	}
 	return false
@@ -135,6 +135,7 @@ func getReferencedTimestamp(command *shardpb.Command) hlc.Timestamp {
 	return max(
 		shardpb.GetPurgeCutoff(command.GetWrite()),
 		hlc.Timestamp(command.GetPrepare().GetPart().GetCutoff()),
+		hlc.Timestamp(command.GetLoad().GetFilterTimestamp()),
 		hlc.Timestamp(command.GetDecide().GetHighestPrepareTimestamp()),
 		hlc.Timestamp(command.GetOrder().GetResolve().GetCommitTimestamp()),
 		hlc.Timestamp(command.GetResolve().GetCommitTimestamp()))

@@ -33,6 +33,9 @@ const goldenMetadata = "0801" + "120e080220012a060881808080103002" + "180b" + "2
 	"221e0803110400000000000000210a00000000000000" + "353fddc731" + "3d42cad450" +
 	"221e0804210b00000000000000290900000000000000" + "350b3919dd" + "3d01000000"
 
+// goldenFirstDeletions follow goldenMetadata from format version 6 on.
+const goldenFirstDeletions = "9903" + "0a00000000000000" + "a103" + "0b00000000000000"
+
 func encodeCommand(timestamp hlc.Timestamp, command *shardpb.Command) []byte {
 	var builder EntryBuilder
 	builder.AddCommand(command)
@@ -64,10 +67,11 @@ func TestGoldenEntryAndMetadata(t *testing.T) {
 	machine := newTestNode(t, 0).machines[firstShardID]
 	_, err = machine.Apply([]raft.Entry{entry}, false)
 	require.NoError(t, err)
-	require.Equal(t, goldenMetadata, hex.EncodeToString(encodeMetadata(machine.GetState(), &machine.results)))
+	require.Equal(t, goldenMetadata+goldenFirstDeletions, hex.EncodeToString(encodeMetadata(machine.GetState(), &machine.results)))
 	state, err := ReadCheckpointState(decodeHex(t, goldenMetadata))
 	require.NoError(t, err)
 	require.Equal(t, hlc.Timestamp(11), state.HighestTimestamp)
+	require.Zero(t, state.FirstPointDelete+state.FirstRangeDelete, "an older shard may have had any deletion")
 }
 
 // A resolve stamped at or below its commit timestamp would let a later put be ordered before the write.

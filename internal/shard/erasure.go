@@ -11,7 +11,9 @@ import (
 const (
 	commandWriteField            = 1
 	commandPrepareField          = 2
+	commandLoadField             = 30
 	preparePendingTimestampField = 5
+	loadFilterTimestampField     = 1
 )
 
 // GetEntryWatermark returns a timestamp at which no value in entry is deleted or overwritten, given
@@ -20,10 +22,11 @@ const (
 // The entry's own timestamp does not qualify. A deposed leader logs a write that its successor may
 // have committed and purged long ago, though only after everything that both have committed.
 // A Prepare may be a delayed duplicate, but its write commits above the pending timestamp.
+// The values of a Load were not deleted at its filter timestamp.
 func GetEntryWatermark(entry raft.Entry, committedTimestamp hlc.Timestamp) hlc.Timestamp {
 	_, body, _ := openEntry(entry) // Apply reports a malformed entry.
 	summary := body.getValueSummary()
-	watermark := summary.lowestPending
+	watermark := summary.lowestWatermark
 	if summary.hasWrite {
 		watermark = min(watermark, committedTimestamp)
 	}
@@ -33,12 +36,12 @@ func GetEntryWatermark(entry raft.Entry, committedTimestamp hlc.Timestamp) hlc.T
 // valueSummary says which commands of an entry hold values.
 type valueSummary struct {
 	hasWrite bool
-	// lowestPending is the lowest pending timestamp of a Prepare, or MaxTimestamp.
-	lowestPending hlc.Timestamp
+	// lowestWatermark is the lowest pending timestamp of a Prepare or filter timestamp of a Load, or MaxTimestamp.
+	lowestWatermark hlc.Timestamp
 }
 
 func summarizeValues(commands []byte) valueSummary {
-	summary := valueSummary{lowestPending: hlc.MaxTimestamp}
+	summary := valueSummary{lowestWatermark: hlc.MaxTimestamp}
 	for len(commands) > 0 {
 		var encoding byte
 		var body []byte
@@ -46,12 +49,19 @@ func summarizeValues(commands []byte) valueSummary {
 		if encoding == encodingPlainWrite || findField(body, commandWriteField) != nil {
 			summary.hasWrite = true
 		} else if field := findField(body, commandPrepareField); field != nil {
-			prepare, _ := protowire.ConsumeBytes(field)
-			pendingTimestamp, _ := protowire.ConsumeFixed64(findField(prepare, preparePendingTimestampField))
-			summary.lowestPending = min(summary.lowestPending, hlc.Timestamp(pendingTimestamp))
+			summary.lowerWatermark(field, preparePendingTimestampField)
+		} else if field := findField(body, commandLoadField); field != nil {
+			summary.lowerWatermark(field, loadFilterTimestampField)
 		}
 	}
 	return summary
+}
+
+// lowerWatermark applies the timestamp in one field of a length-prefixed message.
+func (summary *valueSummary) lowerWatermark(encoded []byte, timestampField protowire.Number) {
+	message, _ := protowire.ConsumeBytes(encoded)
+	timestamp, _ := protowire.ConsumeFixed64(findField(message, timestampField))
+	summary.lowestWatermark = min(summary.lowestWatermark, hlc.Timestamp(timestamp))
 }
 
 // findField returns the encoded value of a message's field, or nil. Unlike decoding, it copies nothing.

@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -60,7 +61,10 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 		if replica == nil {
 			return nil, fmt.Errorf("create shard %d: its descriptor has no replica on node %d", descriptor.Id, node)
 		}
-		state := &State{Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: InitialClusterVersion}
+		state := &State{
+			Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: InitialClusterVersion,
+			FirstPointDelete: hlc.MaxTimestamp, FirstRangeDelete: hlc.MaxTimestamp,
+		}
 		specs[index] = makeTreeSpec(replica.GetReplicaID(), state, new(resultTable))
 	}
 	trees, err := engine.CreateTrees(specs)
@@ -212,6 +216,8 @@ func importState(metadata *shardpb.Metadata) *State {
 		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
 		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals, Recoveries: metadata.Recoveries,
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
+		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
+		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 	}
 	return state.indexRecords()
 }
@@ -225,7 +231,8 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp), Recoveries: state.Recoveries,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
-		ReadThreshold: uint64(state.readThreshold),
+		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
+		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

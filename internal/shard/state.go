@@ -29,6 +29,10 @@ type State struct {
 	GCThreshold hlc.Timestamp
 	// readThreshold is the highest threshold that those writes have kept GCThreshold from reaching.
 	readThreshold hlc.Timestamp
+	// DeleteThreshold is at most GCThreshold. The point deletes above it are kept for load jobs.
+	DeleteThreshold hlc.Timestamp
+	// No point delete, and no range delete, of the shard's keys has committed below these timestamps.
+	FirstPointDelete, FirstRangeDelete hlc.Timestamp
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
 	// GCPolicy limits GCThreshold. It is nil until a leader has logged one.

@@ -36,7 +36,7 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 	page := &pb.ScanVersionsResponse{}
 	for _, version := range versions {
 		page.Versions = append(page.Versions, &pb.Version{
-			Key: version.Key, Value: version.Value, Timestamp: uint64(version.Timestamp),
+			Key: version.Key, Value: version.Value, Timestamp: uint64(version.Timestamp), LoadedTimestamp: uint64(version.LoadedTimestamp),
 			DeletedTimestamp: uint64(version.DeletedTimestamp), OverwrittenTimestamp: uint64(version.OverwrittenTimestamp),
 		})
 	}

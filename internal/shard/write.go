@@ -159,6 +159,7 @@ func (machine *Machine) installWrite(request *pb.WriteRequest, commit hlc.Timest
 		machine.installMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete}, commit, getVersionID(request, next.Key, versionID))
 	}
 	for _, deleted := range request.RangeDeletes {
+		machine.state.FirstRangeDelete = min(machine.state.FirstRangeDelete, commit)
 		machine.tombstones = append(machine.tombstones, tombstone.Tombstone{
 			ID: shardpb.ConvertRequestID(request.Id), Span: deleted.GetKeySpan(), RuleVersion: tombstone.CurrentRuleVersion,
 			Cutoff: shardpb.GetCommittedCutoff(request, commit), Commit: commit,
@@ -168,6 +169,7 @@ func (machine *Machine) installWrite(request *pb.WriteRequest, commit hlc.Timest
 
 func (machine *Machine) installMutation(next mutation, commit hlc.Timestamp, versionID tombstone.RequestID) {
 	if next.isDelete {
+		machine.state.FirstPointDelete = min(machine.state.FirstPointDelete, commit)
 		machine.tree.Delete(next.key, commit, versionID)
 	} else {
 		machine.tree.Put(next.key, next.value, commit, versionID)

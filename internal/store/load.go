@@ -1,0 +1,54 @@
+package store
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// ReadStateAfter is ReadState for a state whose HighestTimestamp is at or above asOf, which a caller has chosen.
+func (store *Store) ReadStateAfter(id identity.ShardID, span keyspan.Span, asOf hlc.Timestamp, done func(*shard.State, *pb.Error)) {
+	store.waitUntilReadable(id, nil, "as_of", asOf, func(_ *shard.Machine, failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			store.ReadState(id, &span, done)
+		}
+	})
+}
+
+// ReadKeyHistories runs Machine.ReadKeyHistories on a worker. done runs on the loop.
+func (store *Store) ReadKeyHistories(id identity.ShardID, query shard.HistoryQuery,
+	done func(histories []shard.KeyHistory, threshold hlc.Timestamp, failure *pb.Error),
+) {
+	var threshold hlc.Timestamp
+	read := func(machine *shard.Machine) (histories []shard.KeyHistory, err error) {
+		histories, threshold, err = machine.ReadKeyHistories(query)
+		return histories, err
+	}
+	finish := func(histories []shard.KeyHistory, failure *pb.Error) { done(histories, threshold, failure) }
+	inspectVersions(store, id, shard.GetKeyHull(query.Keys), query.ReadTimestamp, func() *pb.Error { return nil }, finish, read)
+}
+
+// ProposeLoad is Replica.ProposeLoad on a shard that this node leads.
+func (store *Store) ProposeLoad(id identity.ShardID, load *shardpb.Load, done func(shard.Result)) {
+	target, failure := store.findReplica(id)
+	if failure != nil {
+		done(shard.Result{Error: failure})
+	} else {
+		target.ProposeLoad(load, done)
+	}
+}
+
+// GetResolvedTimestamps returns, for each local replica, a timestamp at or below which it has applied every write of its keys.
+func (store *Store) GetResolvedTimestamps() map[identity.ShardID]hlc.Timestamp {
+	timestamps := map[identity.ShardID]hlc.Timestamp{}
+	for local := range store.listReplicas() {
+		state := local.replica.GetState()
+		timestamps[local.id] = min(state.HighestTimestamp, state.GetUnresolvedWatermark())
+	}
+	return timestamps
+}
