@@ -109,6 +109,8 @@ func (writer *writer) runStep() {
 		if rand.IntN(10) == 0 {
 			write.name = fmt.Sprint("audit-", write.id)
 		}
+	case choice < 25 && len(write.deletes) > 0:
+		write.name = fmt.Sprint("audit-", write.id)
 	}
 	writer.runWrite(write)
 	if len(write.rangeDeletes) > 0 && write.commit != 0 {
@@ -150,8 +152,8 @@ func (writer *writer) runWrite(write *writeRecord) {
 		writer.retries.Go(func() {
 			sleepUpTo(15 * time.Second)
 			if write.name != "" { // Another process runs the same job again, with a later cutoff or none.
-				request.Cutoff, request.Purge.RequiresClaim = 0, true
-				if rand.IntN(4) > 0 {
+				request.Cutoff, request.Purge.RequiresClaim, request.Purge.RunId = 0, true, rand.Uint64()|1
+				if rand.IntN(4) > 0 && len(write.rangeDeletes) > 0 {
 					request.Cutoff, request.Purge.RequiresClaim = writer.fetchCutoff(write.rangeDeletes), false
 				}
 				request.Id = newRequestID()

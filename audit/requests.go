@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -84,7 +85,7 @@ func makeWriteRequest(write *writeRecord, id *pb.RequestId) *pb.WriteRequest {
 		request.Precondition = &pb.Precondition{Key: []byte(condition.key), IfTimestamp: condition.timestamp, IfAbsent: condition.timestamp == 0}
 	}
 	if write.name != "" || write.hasSeal {
-		request.Purge = &pb.PurgeOptions{Name: write.name, Seal: write.hasSeal}
+		request.Purge = &pb.PurgeOptions{Name: write.name, Seal: write.hasSeal, KeepsClaim: write.name != "" && !write.hasSeal, RunId: write.id}
 	}
 	return request
 }
@@ -107,6 +108,17 @@ func (run *auditRun) attemptWrite(request *pb.WriteRequest, timeout time.Duratio
 // finishWrite follows "Retrying a write" in docs/api.md. renewID replaces the ID after ABORTED;
 // without it, ABORTED is final.
 func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.RequestId) writeResult {
+	if request.Purge.GetSeal() && request.Purge.Fence == nil {
+		request.Purge.Fence = run.fetchSealFence(request.RangeDeletes...)
+	}
+	if request.Purge.GetKeepsClaim() {
+		claim := proto.CloneOf(request)
+		claim.Id, claim.LowestUnansweredSequence, claim.Purge.ClaimsOnly, claim.Purge.KeepsClaim = newRequestID(), 0, true, false
+		earlier := run.finishWrite(claim, newRequestID)
+		if earlier.outcome != outcomeAcknowledged || earlier.commit != 0 {
+			return earlier
+		}
+	}
 	for deadline := time.Now().Add(callTimeout); ; time.Sleep(2 * time.Millisecond) {
 		result, err := run.attemptWrite(request, attemptTimeout)
 		switch code := getFailure(err).GetCode(); {

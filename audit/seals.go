@@ -36,7 +36,7 @@ func (run *auditRun) recordSeal() {
 	writers.Wait()
 	purge.unsealStartTime = run.record.getTime()
 	for _, sealed := range convertSpans(purge.rangeDeletes...) {
-		request := &pb.SealRequest{Span: sealed, Id: newRequestID()}
+		request := &pb.SealRequest{Span: sealed, Id: newRequestID(), Fence: run.fetchSealFence(sealed)}
 		err := run.retryUntilSuccess(callTimeout, func() error {
 			ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
 			defer cancel()
@@ -47,6 +47,18 @@ func (run *auditRun) recordSeal() {
 	}
 	purge.unsealEndTime = run.record.getTime()
 	run.runToEnd(&writeRecord{puts: keys})
+}
+
+// fetchSealFence follows "Fences" in docs/api.md. Each span has one change at a time, so the fence never becomes stale.
+func (run *auditRun) fetchSealFence(spans ...*pb.Span) (fence *pb.Fence) {
+	err := run.retryUntilSuccess(callTimeout, func() (err error) {
+		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+		defer cancel()
+		fence, err = pb.NewPurgesClient(run.pickNode().connection).GetFence(ctx, &pb.GetFenceRequest{SealSpans: spans})
+		return err
+	})
+	run.checkPromise(promiseRecovery, err == nil, "get the fence of %v: %v", spans, err)
+	return fence
 }
 
 // checkSeals relies on each key being sealed at most once.

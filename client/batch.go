@@ -116,8 +116,8 @@ func (batch *Batch) SetSourceTimestamp(source Timestamp) {
 	}
 }
 
-// SetPurgeName names the range deletes. A later write with the same name returns the first result
-// for as long as its receipt is kept.
+// SetPurgeName names a batch that has range deletes or point deletes. Its receipt covers both, and a later write with
+// the same name returns the first result for as long as that is kept.
 func (batch *Batch) SetPurgeName(name string) {
 	if name == "" {
 		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "name is empty; omit SetPurgeName for a purge without one")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,7 @@ type call struct {
 	payload []byte
 	// isDirect is the flag of the current attempt.
 	isDirect bool
-	// isNamed is set for a named purge, and mayHoldName once its name may be claimed. hasClaim is set if that is certain.
+	// isNamed is set for a named purge, and mayHoldName once its name may be claimed. hasClaim is set for the steps after the claim.
 	isNamed, mayHoldName, hasClaim bool
 	id                             writeID
 	cutoff                         Timestamp
@@ -186,6 +187,7 @@ func (call *call) handleResponse(response *pb.Response) {
 		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && len(failure.Routes) == 0 {
 			call.client.monitor.needsRoutes.Store(true)
 		}
+		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
 		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
 		return
 	}
@@ -204,7 +206,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 		return
 	}
 	isRetryable, needsNewID := call.retry.HandleFailure(failure)
-	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code != pb.ErrorCode_ERROR_CODE_OVERLOADED
+	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
 	} else if !isRetryable {

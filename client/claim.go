@@ -2,19 +2,16 @@ package client
 
 import (
 	"errors"
-	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 const interruptionMessage = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff: "
 
-// releasingCodes are the refusals after which a named purge releases its claim.
-var releasingCodes = []pb.ErrorCode{
-	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-	pb.ErrorCode_ERROR_CODE_SEALED, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD,
-}
+// claimingCodes are the answers of a node, beside OUTCOME_UNKNOWN, that can follow its claim of a name.
+var claimingCodes = []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_ABORTED, pb.ErrorCode_ERROR_CODE_CONFLICT}
 
 // addWriteAfterClaim makes call, a write with claims_only, send the write itself once the name has a cutoff.
 // The outcome of a named purge is therefore unknown only if a rerun cannot take a later cutoff.
@@ -27,19 +24,23 @@ func (call *call) addWriteAfterClaim() {
 			failure.Message += ": " + call.retry.GetLastFailure().GetMessage()
 		}
 		if err != nil || response.Write.CommitTimestamp != 0 {
-			finish(response, err)
+			call.finishRun(response, err, finish)
 			return
 		}
 		write := call.makeNextStep(func(options *pb.PurgeOptions) { options.ClaimsOnly, options.KeepsClaim = false, true })
-		write.done = func(response *pb.Response, err error) {
-			if refusal, isFailure := errors.AsType[*Error](err); isFailure && slices.Contains(releasingCodes, refusal.Code) {
-				write.releaseClaim(refusal, finish)
-			} else {
-				finish(response, err)
-			}
-		}
+		write.done = func(response *pb.Response, err error) { write.finishRun(response, err, finish) }
 		call.cutoff = Timestamp(response.Write.Cutoff) // A failure reports this one, which a rerun has from an earlier run.
 		write.dispatch()
+	}
+}
+
+// finishRun reports the result of call, the last step of a run. A refusal first releases any claim that the run may hold.
+func (call *call) finishRun(response *pb.Response, err error, finish func(*pb.Response, error)) {
+	refusal, isFailure := errors.AsType[*Error](err)
+	if isFailure && call.mayHoldName && routing.ReleasesClaim(refusal.Code) {
+		call.releaseClaim(refusal, finish)
+	} else {
+		finish(response, err)
 	}
 }
 
@@ -60,7 +61,7 @@ func (call *call) makeNextStep(setOptions func(*pb.PurgeOptions)) *call {
 	return step
 }
 
-// releaseClaim reports the refusal of call, a write with keeps_claim, once its name is as before the run.
+// releaseClaim reports the refusal of call once its name is as before the run.
 func (call *call) releaseClaim(refusal *Error, finish func(*pb.Response, error)) {
 	release := call.makeNextStep(func(options *pb.PurgeOptions) { options.ClaimsOnly, options.ReleasesClaim = true, true })
 	release.done = func(_ *pb.Response, err error) {
@@ -76,7 +77,7 @@ func (call *call) releaseClaim(refusal *Error, finish func(*pb.Response, error))
 // reportHeldName makes failure UNAVAILABLE if it is a refusal of the last attempt, but an earlier one may have claimed the purge's name.
 // A refused call has changed nothing.
 func (call *call) reportHeldName(failure *Error) *Error {
-	if failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED && call.mayHoldName || failure.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && call.hasClaim {
+	if call.mayHoldName && (failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED || failure.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED) {
 		failure.Code = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
 		failure.Message = interruptionMessage + failure.Message
 	}

@@ -171,3 +171,53 @@ func TestRequestsOfANamedPurgeShareARunIDThatItsRerunLacks(t *testing.T) {
 		require.Len(t, sequences, 3, "a claim, a write and a release")
 	}
 }
+
+func TestSealedPurgeThatMayHoldItsNameIsNotReportedAsDenied(t *testing.T) {
+	for firstCode, expected := range map[pb.ErrorCode]error{
+		pb.ErrorCode_ERROR_CODE_OVERLOADED:  ErrPermissionDenied,
+		pb.ErrorCode_ERROR_CODE_UNAVAILABLE: ErrUnavailable,
+		pb.ErrorCode_ERROR_CODE_ABORTED:     ErrUnavailable,
+	} {
+		code := firstCode
+		cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+			if request.GetTimestamp != nil {
+				return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
+			}
+			defer func() { code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED }()
+			return newRefusal(code)
+		})
+		var batch Batch
+		batch.DeleteRange(NewPrefixSpan([]byte("acme/")))
+		batch.SetPurgeName("job")
+		batch.SealSpans()
+		_, err := cluster.dial(t, Options{}).Write(t.Context(), &batch)
+		require.ErrorIs(t, err, expected, firstCode)
+	}
+}
+
+// A concurrent run cancels the ID of a claim whose response was lost, and the claim's next ID is refused.
+func TestClaimThatIsRefusedAfterAnAbortIsReleased(t *testing.T) {
+	codes := []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, pb.ErrorCode_ERROR_CODE_ABORTED, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT}
+	claimCount := 0
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Write.Purge.ReleasesClaim {
+			return &pb.Response{Write: &pb.WriteResponse{}}
+		}
+		claimCount++
+		return newRefusal(codes[min(claimCount, len(codes))-1])
+	})
+	_, err := cluster.dial(t, Options{}).Write(t.Context(), makeNamedPurge())
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	writes := cluster.waitForWrites(t, len(codes))
+	require.True(t, writes[len(writes)-1].Purge.ReleasesClaim)
+}
+
+func TestDialRefusesANodeThatWouldIgnoreAClaim(t *testing.T) {
+	cluster := startScriptedCluster(t, acknowledgeWrite)
+	cluster.mutex.Lock()
+	cluster.apiVersion = 0
+	cluster.mutex.Unlock()
+	_, err := Dial(t.Context(), Options{Endpoints: []string{cluster.addresses[0].Address}})
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.ErrorContains(t, err, "has API version 0")
+}

@@ -44,7 +44,7 @@ func startInterceptedNode(t *testing.T, handle func(method string, stream grpc.S
 			return handle(method, stream)
 		}
 		route := &pb.Route{Shard: &pb.ShardDescriptor{Id: 2, Generation: 1, Replicas: []*pb.ReplicaDescriptor{{Id: 1}}}, LeaderNodeId: 1, Term: 1}
-		return stream.SendMsg(&pb.GetRoutesResponse{Routes: []*pb.Route{route}, NodeId: 1, ClusterId: 7})
+		return stream.SendMsg(&pb.GetRoutesResponse{Routes: []*pb.Route{route}, NodeId: 1, ClusterId: 7, ApiVersion: pb.APIVersion})
 	}))...)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -319,7 +319,7 @@ func TestRouteRefreshDoesNotWaitForAConnectionMutex(t *testing.T) {
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()
 	go func() {
-		withoutLeader := &pb.GetRoutesResponse{NodeId: 9, ClusterId: 7}
+		withoutLeader := &pb.GetRoutesResponse{NodeId: 9, ClusterId: 7, ApiVersion: pb.APIVersion}
 		_ = client.installRoutes(withoutLeader, cluster.addresses[2].Address, true)
 	}()
 	require.Eventually(t, func() bool {
@@ -337,7 +337,7 @@ func TestRoutesAreRefreshedWhenNoKnownNodeHasTheShard(t *testing.T) {
 	client := startInterceptedNode(t, func(method string, stream grpc.ServerStream) error {
 		if strings.HasSuffix(method, "GetRoutes") {
 			recordRefresh()
-			return stream.SendMsg(&pb.GetRoutesResponse{NodeId: 1, ClusterId: 7})
+			return stream.SendMsg(&pb.GetRoutesResponse{NodeId: 1, ClusterId: 7, ApiVersion: pb.APIVersion})
 		}
 		for {
 			var batch pb.RequestBatch

@@ -54,7 +54,8 @@ func (client *Client) CheckPurge(ctx context.Context, batch *Batch) (*pb.CheckPu
 	if failure := pb.ValidateStrings(request); failure != nil {
 		return nil, convertError(failure, nil)
 	}
-	if batch.cutoff == 0 && !batch.purge.GetSeal() {
+	isKeyPurge := len(request.Spans) == 0 && request.Purge.GetName() != ""
+	if batch.cutoff == 0 && !isKeyPurge && !batch.purge.GetSeal() {
 		cutoff, err := waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, request.Spans, startTime, done) })
 		if err != nil {
 			return nil, err

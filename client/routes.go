@@ -59,6 +59,8 @@ func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, err
 	failure := newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no endpoint returned routes: %v", errors.Join(failures...))
 	if slices.ContainsFunc(failures, isDenied) {
 		failure.Code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	} else if slices.ContainsFunc(failures, func(err error) bool { return pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT }) {
+		failure.Code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT // A node has an earlier API version.
 	}
 	failure.cause = client.getEndCause(ctx)
 	return nil, failure
@@ -88,6 +90,9 @@ func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetR
 	response, _, err := callAddress(ctx, client, []string{address}, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
 		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
 	})
+	if err == nil {
+		err = response.CheckAPIVersion()
+	}
 	if err == nil {
 		err = client.installRoutes(response, address, true)
 	}

@@ -24,9 +24,10 @@ type scriptedCluster struct {
 	servers   map[uint32]*grpc.Server
 	addresses []*pb.NodeAddress
 
-	mutex  sync.Mutex
-	leader uint32
-	term   uint64
+	mutex      sync.Mutex
+	leader     uint32
+	term       uint64
+	apiVersion uint32
 	// script runs under mutex on the leader, and for requests that are not direct. It returns nil
 	// to leave a request unanswered.
 	script func(node uint32, request *pb.Request) *pb.Response
@@ -45,7 +46,7 @@ type scriptedNode struct {
 
 func startScriptedCluster(t *testing.T, script func(node uint32, request *pb.Request) *pb.Response) *scriptedCluster {
 	t.Helper()
-	cluster := &scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, script: script}
+	cluster := &scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, apiVersion: pb.APIVersion, script: script}
 	for id := uint32(1); id <= 3; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -107,7 +108,9 @@ func (node *scriptedNode) GetRoutes(ctx context.Context, _ *pb.GetRoutesRequest)
 		return nil, ctx.Err()
 	}
 	defer cluster.mutex.Unlock()
-	return &pb.GetRoutesResponse{Routes: cluster.getRoutes(), Nodes: cluster.addresses, NodeId: node.id, ClusterId: 7}, nil
+	return &pb.GetRoutesResponse{
+		Routes: cluster.getRoutes(), Nodes: cluster.addresses, NodeId: node.id, ClusterId: 7, ApiVersion: cluster.apiVersion,
+	}, nil
 }
 
 func (node *scriptedNode) Stream(stream pb.KeyValue_StreamServer) error {

@@ -18,9 +18,9 @@ type WriteResult struct {
 	CommitTimestamp Timestamp
 	// Cutoff is the cutoff of the batch's range deletes, if it has any. It is also set with an
 	// error if it was fixed by then: pass it to SetCutoff to repeat the same delete. Once a named purge
-	// has claimed its name, it is the cutoff of that claim.
+	// has claimed its name, it is the cutoff of that claim. For a named batch without range deletes, it is just below CommitTimestamp.
 	Cutoff Timestamp
-	// PurgeID identifies the receipt of the batch's range deletes, if it has any.
+	// PurgeID identifies the batch's receipt, if it has range deletes or a name.
 	PurgeID string
 	// AlreadyRun is set if this is the result of an earlier write with the same purge name.
 	AlreadyRun bool
@@ -84,7 +84,8 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 	if write.Purge.GetName() != "" {
 		write.Purge = proto.CloneOf(write.Purge)
 		write.Purge.RunId = rand.Uint64() | 1
-		if write.Purge.ClaimsOnly = !write.Purge.Seal; batch.cutoff == 0 {
+		write.Purge.ClaimsOnly = !write.Purge.Seal
+		if batch.cutoff == 0 && len(batch.rangeDeletes) > 0 {
 			write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
 		}
 	}

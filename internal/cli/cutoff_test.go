@@ -77,7 +77,7 @@ func (endpoint cutoffEndpoint) GetRoutes(ctx context.Context, _ *pb.GetRoutesReq
 	if endpoint.isSilent {
 		<-ctx.Done()
 	}
-	return &pb.GetRoutesResponse{NodeId: 1, ClusterId: 7}, ctx.Err()
+	return &pb.GetRoutesResponse{NodeId: 1, ClusterId: 7, ApiVersion: pb.APIVersion}, ctx.Err()
 }
 
 func (cutoffEndpoint) GetTimestamp(context.Context, *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {

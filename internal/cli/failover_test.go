@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -28,7 +27,7 @@ func connectToFakeNodes(t *testing.T, handlers ...endpointHandler) pb.PurgesClie
 			if err := handle(stream.Context(), method == pb.KeyValue_GetRoutes_FullMethodName || method == pb.Purges_GetFence_FullMethodName); err != nil {
 				return err
 			}
-			return stream.SendMsg(&emptypb.Empty{})
+			return stream.SendMsg(&pb.GetRoutesResponse{ApiVersion: pb.APIVersion})
 		}))
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)

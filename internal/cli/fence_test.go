@@ -55,7 +55,8 @@ func TestQueuedHoldsFollowChangesOfRoles(t *testing.T) {
 	cluster.requireExit(exitSuccess, "role", "grant", "legal", "hold", "--prefix", "chat/")
 	cluster.requireExit(exitSuccess, "role", "assign", "legal", "app")
 	cluster.requireExit(exitSuccess, "role", "wait")
-	channel, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))))
+	channel, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))),
+		grpc.WithUnaryInterceptor(pb.InterceptWithFence))
 	require.NoError(t, err)
 	defer channel.Close()
 	// The node runs a user's calls one at a time, so most are still queued when changeRoles runs.

@@ -42,6 +42,8 @@ type goldenCluster struct {
 	HoldExpiration int64  `json:"hold_expiration,string"`
 	// LegalHolds are the names of the holds that do not expire.
 	LegalHolds []string `json:"legal_holds"`
+	// hasValueHashes is set for release 0.1.0, whose claims hash the values of a named batch.
+	hasValueHashes bool
 }
 
 func TestGoldenClusters(t *testing.T) {
@@ -74,6 +76,7 @@ func TestGoldenClusters(t *testing.T) {
 
 // startGoldenCluster starts the nodes at the addresses that their files name.
 func startGoldenCluster(t *testing.T, archivePath string) (golden goldenCluster, cluster *local.Cluster) {
+	golden.hasValueHashes = filepath.Base(archivePath) == "0cfa184.zip"
 	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -121,6 +124,11 @@ func (golden *goldenCluster) checkAnswers(t *testing.T, cluster *local.Cluster) 
 		for _, variant := range variants {
 			arguments := slices.Concat(command.Arguments, variant, []string{"--output", "json"})
 			result := runner.runWithInput(command.Input, arguments...)
+			if golden.hasValueHashes && arguments[0] == "batch" && slices.Contains(arguments, "--name") {
+				require.Equal(t, exitInvalidInput, result.exitCode, arguments)
+				require.Contains(t, result.stderr, "release 0.1.0, which cannot be rerun")
+				continue
+			}
 			require.Equal(t, exitSuccess, result.exitCode, "%q: %s", arguments, result.stderr)
 			var actual any
 			require.NoError(t, json.Unmarshal([]byte(result.stdout), &actual))

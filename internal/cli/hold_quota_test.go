@@ -37,7 +37,8 @@ func TestTenantCannotSplitShardsWithoutLimit(t *testing.T) {
 
 // fillHolds creates holds in the prefix of user, with ever shorter bounds, until the shortest is refused.
 func (cluster secureCluster) fillHolds(user string, durationSeconds uint32) {
-	connection, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig(user))))
+	connection, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig(user))),
+		grpc.WithUnaryInterceptor(pb.InterceptWithFence))
 	require.NoError(cluster.t, err)
 	defer connection.Close()
 	holdCount := 0

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -23,7 +22,7 @@ func TestCallsLeaveAnEndpointThatIsCutOffFromItsPeers(t *testing.T) {
 			if method, _ := grpc.MethodFromServerStream(stream); isIsolated && method != pb.KeyValue_GetRoutes_FullMethodName {
 				<-stream.Context().Done() // It answers only from memory.
 			}
-			return stream.SendMsg(&emptypb.Empty{})
+			return stream.SendMsg(&pb.GetRoutesResponse{ApiVersion: pb.APIVersion})
 		}))
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)

@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"os"
 	"strings"
 	"testing"
@@ -19,9 +18,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("TIDEMARK_CUTOFF_TIMEOUT", "20s"); err != nil {
 		panic(err)
 	}
-	localtest.RunMain(m, func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-		return RunWithHooks(getNodeHooks(), arguments, stdin, stdout, stderr)
-	})
+	localtest.RunMain(m, Run)
 }
 
 // commandResult is the outcome of one command line.

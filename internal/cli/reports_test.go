@@ -25,7 +25,7 @@ func startScriptedNode(t *testing.T, answer func(method string) (proto.Message, 
 		if err != nil {
 			return err
 		} else if response == nil {
-			response = &pb.Fence{}
+			response = &pb.GetRoutesResponse{ApiVersion: pb.APIVersion}
 		}
 		return stream.SendMsg(response)
 	}))

@@ -18,7 +18,8 @@ import (
 func TestRoleChangeInProgressDoesNotUndoTheRevocationOfItsCaller(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
-	connection, err := grpc.NewClient(cluster.Nodes[4].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))))
+	connection, err := grpc.NewClient(cluster.Nodes[4].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))),
+		grpc.WithUnaryInterceptor(pb.InterceptWithFence))
 	require.NoError(t, err)
 	defer connection.Close()
 	roles := pb.NewRolesClient(connection)

@@ -18,6 +18,15 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
+// claimName claims the name of write, and returns write as the next step of that run.
+func (cluster *testCluster) claimName(write *pb.WriteRequest) *pb.WriteRequest {
+	write.Purge.RunId = write.Id.ClientId
+	claim := proto.CloneOf(write)
+	claim.Id, claim.Purge.ClaimsOnly, write.Purge.KeepsClaim = nil, true, true
+	cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: claim})
+	return write
+}
+
 // writeTiedBatch commits a named batch that puts the key z, and gives z another value at the same timestamp, as a
 // write of format version 3 with otherClientID could. The cluster has the boundary m.
 func (cluster *testCluster) writeTiedBatch(name string, otherClientID uint64) (write *pb.WriteRequest, commit uint64) {
@@ -38,7 +47,7 @@ func (cluster *testCluster) writeTiedBatch(name string, otherClientID uint64) (w
 		RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("b")}}, Cutoff: now, Purge: &pb.PurgeOptions{Name: name},
 		Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte(name)}},
 	}
-	commit = cluster.requireSuccess(leader, &pb.Request{Write: proto.CloneOf(write)}).Write.CommitTimestamp
+	commit = cluster.requireSuccess(leader, &pb.Request{Write: proto.CloneOf(cluster.claimName(write))}).Write.CommitTimestamp
 	proposeCommand(&shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: other.Id, CommitTimestamp: commit}}})
 	return write, commit
 }
@@ -78,15 +87,19 @@ func TestEditFailsAfterAConcurrentWriteHasReplacedItsWrite(t *testing.T) {
 	cluster := startCluster(t, 1, "m", "t")
 	for attempt := range uint64(20) {
 		now := uint64(hlc.FromTime(cluster.world.GetWallTime()))
-		cluster.advanceShards("a", "m")
-		commits := map[string]uint64{}
-		waitByHome := map[string]func() *pb.Response{}
+		writes := map[string]*pb.WriteRequest{}
 		for index, home := range []string{"a", "m"} {
-			waitByHome[home] = cluster.startRequest(cluster.nodes[0], &pb.Request{Write: &pb.WriteRequest{
+			writes[home] = cluster.claimName(&pb.WriteRequest{
 				Id:           &pb.RequestId{ClientId: uint64(index + 1), Sequence: attempt + 1, Timestamp: now},
 				RangeDeletes: []*pb.Span{{Start: []byte(home), End: []byte(home + "0")}}, Cutoff: now,
 				Purge: &pb.PurgeOptions{Name: fmt.Sprint(home, attempt)}, Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte(home)}},
-			}})
+			})
+		}
+		cluster.advanceShards("a", "m")
+		commits := map[string]uint64{}
+		waitByHome := map[string]func() *pb.Response{}
+		for _, home := range []string{"a", "m"} {
+			waitByHome[home] = cluster.startRequest(cluster.nodes[0], &pb.Request{Write: writes[home]})
 		}
 		for _, home := range []string{"a", "m"} {
 			response := waitByHome[home]()

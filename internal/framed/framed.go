@@ -130,16 +130,20 @@ func (connection *Connection) RequestIdentity() error { return connection.SendMe
 
 // EncodeIdentity returns the node's answer to RequestIdentity.
 func EncodeIdentity(own recipient.Identity) []byte {
-	encoded, _ := (&pb.GetRoutesResponse{ClusterId: uint64(own.ClusterID), NodeId: uint32(own.NodeID)}).MarshalVT() // It cannot fail.
+	response := &pb.GetRoutesResponse{ClusterId: uint64(own.ClusterID), NodeId: uint32(own.NodeID), ApiVersion: pb.APIVersion}
+	encoded, _ := response.MarshalVT() // It cannot fail.
 	return encoded
 }
 
-// ReadIdentity returns the answer to RequestIdentity.
+// ReadIdentity returns the answer to RequestIdentity. It fails for a node with an earlier API version.
 func (connection *Connection) ReadIdentity() (recipient.Identity, error) {
 	var response pb.GetRoutesResponse
 	encoded, err := connection.readMessage()
 	if err == nil {
 		err = response.UnmarshalVT(encoded)
+	}
+	if err == nil {
+		err = response.CheckAPIVersion()
 	}
 	return recipient.Identity{ClusterID: identity.ClusterID(response.ClusterId), NodeID: identity.NodeID(response.NodeId)}, err
 }

@@ -36,16 +36,14 @@ func isSameID(left, right *pb.RequestId) bool {
 	return shardpb.ConvertRequestID(left) == shardpb.ConvertRequestID(right)
 }
 
-// computeClaimFingerprint ignores the cutoff, which a rerun fixes anew, and the order of operations.
-// Only the claims of format version 1 include the values, whose erasure a claim outlives.
-func computeClaimFingerprint(write *pb.WriteRequest, includesValues bool) []byte {
+// computeClaimFingerprint ignores the cutoff, which a rerun fixes anew, the order of operations, and the values,
+// whose erasure a claim outlives.
+func computeClaimFingerprint(write *pb.WriteRequest) []byte {
 	mutations := slices.SortedFunc(slices.Values(write.Mutations), func(left, right *pb.Mutation) int {
 		return bytes.Compare(left.Key, right.Key)
 	})
-	if !includesValues {
-		for index, mutation := range mutations {
-			mutations[index] = &pb.Mutation{Key: mutation.Key, Delete: mutation.Delete}
-		}
+	for index, mutation := range mutations {
+		mutations[index] = &pb.Mutation{Key: mutation.Key, Delete: mutation.Delete}
 	}
 	canonical := &pb.WriteRequest{RangeDeletes: mergeSpans(write.RangeDeletes), Mutations: mutations, Precondition: write.Precondition}
 	if write.Purge.GetSeal() {
@@ -95,14 +93,15 @@ func (named *namedWrite) getRow(prefix string, done func(*pb.Row)) {
 
 // replaceClaim stores claim and calls done. If the row has changed since it was read, it starts another attempt instead.
 func (named *namedWrite) replaceClaim(claim *purgepb.Claim, done func()) {
-	key := []byte(claimPrefix + named.name)
+	key, options := []byte(claimPrefix+named.name), named.write.Purge
+	mayAddRun := options.ClaimsOnly || options.Seal && slices.Contains(claim.RunIds, options.RunId)
 	named.service.options.Coordinator.ServeDirectory(&pb.Request{Write: &pb.WriteRequest{
 		Mutations:    []*pb.Mutation{{Key: key, Value: mustMarshal(claim)}},
 		Precondition: &pb.Precondition{Key: key, IfTimestamp: named.claimVersion, IfAbsent: named.claimVersion == 0},
 	}}, func(response *pb.Response) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			named.runAttempt()
-		} else if response.Error != nil && named.write.Purge.ClaimsOnly { // A later attempt's refusal must not hide this one.
+		} else if response.Error != nil && mayAddRun { // A later attempt's refusal must not hide this one.
 			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "a named purge needs the directory: %s", response.Error.Message))
 		} else if !named.respondIfFailed(convertDirectoryFailure(response.Error)) {
 			named.claim, named.claimVersion = claim, response.Write.CommitTimestamp

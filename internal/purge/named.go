@@ -23,6 +23,9 @@ const maxNamedAttemptCount = 10
 //
 // The ID, the cutoff and the limits are checked before the claim is stored. A process may therefore end at any step:
 // it leaves either nothing, or a claim that any rerun completes.
+//
+// A run is a request with claims_only, one with keeps_claim, and after a refusal one with releases_claim.
+// A purge with a seal has no cutoff to keep, so one request takes all three steps.
 type namedWrite struct {
 	service *Service
 	write   *pb.WriteRequest
@@ -43,10 +46,12 @@ type namedWrite struct {
 func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Responder) *namedWrite {
 	named := &namedWrite{service: service, write: write, name: write.Purge.Name, respond: respond}
 	named.proposed = &purgepb.Claim{
-		Fingerprint: computeClaimFingerprint(write, false), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
+		Fingerprint: computeClaimFingerprint(write), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
+		Id: named.deriveID(write.Id), RunId: write.Purge.RunId, RunIds: []uint64{write.Purge.RunId},
 	}
-	named.proposed.Id = named.deriveID(write.Id)
-	named.proposed.ClientId = cmp.Or(write.Purge.RunId, write.Id.GetClientId(), named.proposed.Id.ClientId)
+	if !write.Purge.Seal && !write.IsKeyPurge() {
+		named.proposed.CutoffRunId = write.Purge.RunId
+	}
 	if write.Cutoff == 0 && !write.IsKeyPurge() {
 		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
 			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
@@ -58,18 +63,6 @@ func (named *namedWrite) deriveID(id *pb.RequestId) *pb.RequestId {
 	derived := named.service.deriveRequestID(id)
 	derived.Sequence = computeNameSequence(named.name)
 	return derived
-}
-
-func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
-	named := service.newNamedWrite(write, respond)
-	if write.Cutoff != 0 || write.Purge.RequiresClaim || write.IsKeyPurge() {
-		named.runAttempt()
-		return
-	}
-	service.options.Coordinator.Serve(write.NewCutoffRequest(), func(response *pb.Response) {
-		named.proposed.Cutoff, named.cutoffFailure = response.GetTimestamp.GetTimestamp(), response.Error
-		named.runAttempt()
-	})
 }
 
 // respondIfFailed responds with failure unless that is nil, and reports whether it did.
@@ -85,6 +78,11 @@ func (named *namedWrite) makeWrite(claim *purgepb.Claim) *pb.WriteRequest {
 }
 
 func (named *namedWrite) ownsClaim() bool { return isSameID(named.claim.GetId(), named.proposed.Id) }
+
+// matchesClaim reports whether the name has a claim for the operations of the request.
+func (named *namedWrite) matchesClaim() bool {
+	return bytes.Equal(named.claim.GetFingerprint(), named.proposed.Fingerprint)
+}
 
 func (named *namedWrite) runAttempt() {
 	if named.attemptCount++; named.attemptCount > maxNamedAttemptCount {
@@ -131,10 +129,13 @@ func (named *namedWrite) runAttempt() {
 // answerFromName responds if the name belongs to another write, or has a receipt that no recovery has given up. It reports whether it did.
 func (named *namedWrite) answerFromName() bool {
 	claim, receipt, proposed := named.claim, named.receipt, named.proposed
+	hasOtherFingerprint := claim != nil && !named.matchesClaim()
 	isSameSpan := func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }
 	switch {
-	case claim != nil && !bytes.Equal(claim.Fingerprint, proposed.Fingerprint) &&
-		!bytes.Equal(claim.Fingerprint, computeClaimFingerprint(named.write, true)),
+	case hasOtherFingerprint && mayHashValues(claim):
+		named.respondIfFailed(newInvalidError("the purge name %q already belongs to a write with other spans or operations, or to one of "+
+			"release 0.1.0, which cannot be rerun; unless 'tidemark purge status' shows this write, choose another name", named.name))
+	case hasOtherFingerprint,
 		receipt != nil && receipt.Seal != named.write.Purge.Seal,
 		receipt != nil && !slices.EqualFunc(receipt.Spans, mergeSpans(named.write.RangeDeletes), isSameSpan):
 		named.respondIfFailed(newInvalidError(
@@ -211,13 +212,11 @@ func (named *namedWrite) checkFirstRun() *pb.Error {
 	if _, isID := shardpb.ParsePurgeID(named.name); isID {
 		return newInvalidError("the purge name %q has the form of a purge ID, so a lookup would find another purge; add a prefix", named.name)
 	}
+	// A released name keeps its row, so a run continues if the refusal of a concurrent one has freed the name.
+	if options := named.write.Purge; options.KeepsClaim && !options.ClaimsOnly && named.claimVersion == 0 {
+		return newInvalidError("purge.keeps_claim is set, but no run has claimed the name %q; send purge.claims_only first", named.name)
+	}
 	return named.cutoffFailure
-}
-
-// isRetryOfClaim reports whether the claim's run continues under a new ID, as it does after claims_only or an abort.
-// Each attempt of a purge with a seal has another cutoff, which no rerun uses.
-func (named *namedWrite) isRetryOfClaim() bool {
-	return named.claim.ClientId == named.proposed.ClientId && (named.write.Purge.Seal || named.claim.Cutoff == named.proposed.Cutoff)
 }
 
 func (named *namedWrite) takeOverClaim() {
@@ -246,12 +245,11 @@ func (named *namedWrite) takeOverClaim() {
 
 // inheritClaim completes the claim's run, whose ID cannot commit any more or was given up.
 func (named *namedWrite) inheritClaim() {
-	if claim := named.claim; !named.respondIfFailed(named.checkClaimedCutoff()) {
-		isNewRun := named.write.Purge.ClaimsOnly || !named.isRetryOfClaim() // Without a run_id, claims_only still starts a run.
+	claim, proposed := named.claim, named.proposed
+	if !named.respondIfFailed(named.checkClaimedCutoff()) {
 		named.claimAndSend(&purgepb.Claim{
-			Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
-			CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, ClientId: named.proposed.ClientId,
-			IsInherited: claim.IsInherited || named.isGivenUp || isNewRun,
+			Fingerprint: proposed.Fingerprint, Cutoff: named.getRerunCutoff(), CutoffArgument: claim.CutoffArgument,
+			Id: proposed.Id, RunId: proposed.RunId, RunIds: addRun(claim, proposed.RunId), CutoffRunId: claim.CutoffRunId,
 		})
 	}
 }
@@ -259,8 +257,8 @@ func (named *namedWrite) inheritClaim() {
 func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 	named.service.validatePurge(named.write, claim.Cutoff, func(failure *pb.Error) {
 		switch {
-		case isUnrecordedRefusal(failure.GetCode()) && named.claim != nil && !named.keepsClaim(claim): // The run's earlier ID is cancelled.
-			named.replaceClaim(&purgepb.Claim{}, func() { named.respondIfFailed(failure) })
+		case named.write.Purge.Seal && isUnrecordedRefusal(failure.GetCode()):
+			named.refuseSealedPurge(failure)
 		case !named.respondIfFailed(failure):
 			named.replaceClaim(claim, named.sendWrite)
 		}
@@ -276,60 +274,16 @@ func (named *namedWrite) sendWrite() {
 	named.service.sendPurge(named.makeWrite(named.claim), named.handleAnswer)
 }
 
-// handleAnswer continues after the write was sent. A leader does not record its refusal, so another attempt with the
-// same ID could still commit. The name is therefore freed only once that ID is cancelled.
+// handleAnswer continues after the write was sent.
 func (named *namedWrite) handleAnswer(answer *pb.Response) {
-	respondWithClaimKept := func(reason string) {
-		named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"%s; the name %q keeps this run's cutoff: %s", answer.Error.Message, named.name, reason))
-	}
-	if answer.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED && !named.claim.IsInherited {
-		respondWithClaimKept("a retry can complete the run")
-		return
-	}
-	if !isUnrecordedRefusal(answer.Error.GetCode()) || named.keepsClaim(named.claim) {
+	switch code := answer.Error.GetCode(); {
+	case code == pb.ErrorCode_ERROR_CODE_OVERLOADED:
+		named.respondWithClaimKept(answer.Error, "a retry can complete the run")
+	case named.write.Purge.Seal && isUnrecordedRefusal(code):
+		named.refuseSealedPurge(answer.Error)
+	default:
 		named.handleResult(answer)
-		return
 	}
-	named.service.options.Coordinator.CancelWrite(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
-		switch {
-		case failure != nil:
-			respondWithClaimKept(failure.Message)
-		case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
-			named.replaceClaim(&purgepb.Claim{}, func() { named.respond(answer) })
-		default:
-			named.runAttempt()
-		}
-	})
-}
-
-// keepsClaim reports whether claim outlasts an unrecorded refusal of the request.
-func (named *namedWrite) keepsClaim(claim *purgepb.Claim) bool {
-	return claim.IsInherited || named.write.Purge.KeepsClaim
-}
-
-// releaseClaim frees the name as the refusal of the run's write would have without keeps_claim.
-func (named *namedWrite) releaseClaim() {
-	respond := func() { named.respond(&pb.Response{Write: &pb.WriteResponse{}}) }
-	claim := named.claim
-	if claim == nil || claim.ClientId != named.proposed.ClientId || !bytes.Equal(claim.Fingerprint, named.proposed.Fingerprint) {
-		respond()
-		return
-	}
-	isFirstRun, fetchResult := !claim.IsInherited && named.isRetryOfClaim(), named.service.options.Coordinator.FindResult
-	if isFirstRun {
-		fetchResult = named.service.options.Coordinator.CancelWrite
-	}
-	fetchResult(named.makeWrite(claim), func(result *pb.Response, failure *pb.Error) {
-		switch code := result.GetError().GetCode(); {
-		case named.respondIfFailed(failure):
-		case isRecordedRefusal(code), isFirstRun && (code == pb.ErrorCode_ERROR_CODE_ABORTED || code == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD):
-			named.replaceClaim(&purgepb.Claim{}, respond)
-		case isFirstRun && named.respondIfFailed(result.GetError()):
-		default:
-			respond()
-		}
-	})
 }
 
 // isUnrecordedRefusal excludes OVERLOADED: the client retries that, and a later attempt may end with an unknown outcome.
@@ -347,16 +301,12 @@ func isRecordedRefusal(code pb.ErrorCode) bool {
 
 // handleResult continues after an answer to the request's own ID.
 func (named *namedWrite) handleResult(result *pb.Response) {
-	switch code := result.Error.GetCode(); {
-	case isRecordedRefusal(code) && named.ownsClaim() && !named.write.Purge.KeepsClaim:
-		// The caller learns of the failure only once the name is free.
-		named.replaceClaim(&purgepb.Claim{}, func() { named.respond(result) })
-	case code == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil:
+	if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil {
 		named.proposed.Id = named.deriveID(nil)
 		named.runAttempt()
-	default:
-		named.respond(result)
+		return
 	}
+	named.respond(result)
 }
 
 // previewRun responds if a run would write nothing, and otherwise calls done with its cutoff.

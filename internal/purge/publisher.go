@@ -130,10 +130,11 @@ func (publisher *publisher) writeReceipts(receipts []*shardpb.Receipt, done func
 		var rows []*pb.Mutation
 		for _, receipt := range receipts {
 			rows = append(rows, makeReceiptRows(receipt)...)
-			// The claim of a committed write never changes, so this needs no precondition.
+			// The ID and cutoff in the claim of a committed write never change, so this needs no precondition.
 			key, claim := claimPrefix+receipt.Name, new(purgepb.Claim)
 			if claim.UnmarshalVT(claims[key]) == nil && claim.Id != nil && isSameID(claim.Id, receipt.Id) {
-				rows = append(rows, &pb.Mutation{Key: []byte(key), Value: claims[key]})
+				removeValueHash(claim, receipt) // Otherwise this write could undo that of valueHashRemoval.
+				rows = append(rows, &pb.Mutation{Key: []byte(key), Value: mustMarshal(claim)})
 			}
 		}
 		publisher.writeRows(rows, done)

@@ -50,15 +50,20 @@ func (service *Service) readRunningTime(done func(time.Duration)) {
 // remove the rows that were written before a watermark that is older than the retention. Each step
 // is idempotent, so a failure is left to the next period.
 func (service *Service) scheduleRetention() {
+	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
+}
+
+func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval) {
 	options := &service.options
 	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, service.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
 		if options.Directory.IsLeader() {
+			hashRemoval.startPass()
 			service.readRunningTime(func(elapsed time.Duration) {
 				service.markErasure(elapsed)
 				service.expireRows(elapsed)
 			})
 		}
-		service.scheduleRetention()
+		service.scheduleRetentionPeriod(hashRemoval)
 	})
 }
 

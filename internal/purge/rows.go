@@ -28,6 +28,8 @@ const (
 	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
 	// receipts of format version 1, which have no early rows.
 	uncheckedThroughKey = "purge-unchecked-through"
+	// valueHashesRemovedKey never expires. It exists once no claim has a hash of values.
+	valueHashesRemovedKey = "purge-value-hashes-removed"
 
 	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
 	maxPartBytes = 256 << 10

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/store"
@@ -28,12 +26,10 @@ const (
 // Every attempt of a call derives the same series of request IDs, and uses one only after the previous one has aborted.
 // The call therefore commits at most once.
 type sealChange struct {
-	service *Service
-	user    string
-	request *pb.SealRequest
-	// fence is the caller's, or else the node's. hasEarlierAttempt is set if another attempt has used the first ID.
-	fence                        *pb.Fence
-	isRemoval, hasEarlierAttempt bool
+	service   *Service
+	user      string
+	request   *pb.SealRequest
+	isRemoval bool
 	// firstID has the sequence 1.
 	firstID    *pb.RequestId
 	abortCount int
@@ -58,23 +54,6 @@ func (service *Service) findSealCutoff(spans []*pb.Span, done func(uint64, *pb.E
 	})
 }
 
-// chooseFence returns fence or, for a request without one, an implicit one at now.
-func chooseFence(fence *pb.Fence, now uint64) *pb.Fence {
-	if fence.GetToken() == 0 {
-		return &pb.Fence{Token: now, IsImplicit: true}
-	}
-	return fence
-}
-
-// limitImplicitFence returns the token of fence. If a node has fixed it, the request may have been delayed past later
-// calls by then, so the token is at most the time at which the caller issued id. A lower token only refuses more.
-func limitImplicitFence(fence *pb.Fence, id *pb.RequestId) uint64 {
-	if fence.IsImplicit && id != nil {
-		return min(fence.Token, id.Timestamp)
-	}
-	return fence.Token
-}
-
 // tryID continues with the first ID, from sequence on, that has not aborted. The fence is already fixed, so the
 // time that this takes must not grow with the number of earlier attempts.
 func (change *sealChange) tryID(sequence uint64) {
@@ -85,17 +64,13 @@ func (change *sealChange) tryID(sequence uint64) {
 		case result != nil:
 			change.finish(result)
 		default:
-			change.hasEarlierAttempt = change.hasEarlierAttempt || sequence == 1 && skippedCount > 0
 			change.sendWrite(sequence + skippedCount)
 		}
 	})
 }
 
 func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
-	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.fence.Token}
-	if !change.hasEarlierAttempt { // A retry has the same ID, and would otherwise never pass if the caller's clock is behind.
-		operation.Fence = limitImplicitFence(change.fence, change.request.Id)
-	}
+	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.request.Fence.Token}
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
 	return &pb.WriteRequest{Id: id, SealChange: operation}
 }
@@ -127,8 +102,7 @@ func (change *sealChange) finish(result *pb.Response) {
 		change.firstID = change.service.deriveRequestID(nil)
 		change.firstID.Timestamp = result.Error.Timestamp
 		change.tryID(1)
-	case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		code == pb.ErrorCode_ERROR_CODE_STALE_FENCE && change.fence.IsImplicit:
+	case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		change.done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the change of seals is not confirmed; repeat the call: %s", result.Error.Message))
 	default:
 		change.done(nil, result.Error)
@@ -136,40 +110,22 @@ func (change *sealChange) finish(result *pb.Response) {
 }
 
 // sealAndPurge serves a purge with a seal, which is one write that its home shard commits or aborts as a whole.
-// For a request without a fence, the node fixes one. It never fixes a second one, because the caller may have gone.
 func (service *Service) sealAndPurge(request *pb.WriteRequest, respond store.Responder) {
 	service.findSealCutoff(request.RangeDeletes, func(now uint64, failure *pb.Error) {
 		if failure != nil {
 			respond(&pb.Response{Error: failure})
 			return
 		}
-		write, finish := copyWrite(request, request.Id, request.LowestUnansweredSequence, now), respond // This cutoff serves only the limits.
-		if fence := chooseFence(write.Purge.Fence, now); fence.IsImplicit {
-			write.Purge = proto.CloneOf(write.Purge)
-			write.Purge.Fence = &pb.Fence{Token: limitImplicitFence(fence, write.Id)}
-			finish = func(response *pb.Response) { respond(hideStaleFence(write, response)) }
-		}
-		switch send := func() { service.sendPurge(write, finish) }; {
+		write := copyWrite(request, request.Id, request.LowestUnansweredSequence, now) // This cutoff serves only the limits.
+		switch send := func() { service.sendPurge(write, respond) }; {
 		case write.Purge.Name != "":
-			service.newNamedWrite(write, finish).runAttempt()
+			service.newNamedWrite(write, respond).runAttempt()
 		case write.Purge.AllowLarge:
 			send()
 		default:
-			service.admitPurge(write, finish, send)
+			service.admitPurge(write, respond, send)
 		}
 	})
-}
-
-// hideStaleFence tells a caller that knows no fences to try again, with a new ID if it has sent one.
-func hideStaleFence(write *pb.WriteRequest, response *pb.Response) *pb.Response {
-	if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
-		return response
-	}
-	code := pb.ErrorCode_ERROR_CODE_ABORTED
-	if write.Id == nil {
-		code = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
-	}
-	return &pb.Response{Error: pb.NewError(code, "the purge changed nothing; repeat it: %s", response.Error.Message)}
 }
 
 // sendPurge sends an admitted write to its home shard. One with a seal gets its cutoff when it commits.
@@ -197,6 +153,10 @@ func (service *Service) IssueSealFence(spans []*pb.Span, done func(*pb.Fence, *p
 
 // ChangeSeal seals or unseals the span of a valid request for user, on all of its shards or on none.
 func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
+	if refusal := pb.RequireFence(request); refusal != nil {
+		done(nil, refusal)
+		return
+	}
 	change := &sealChange{service: service, user: user, request: request, isRemoval: isRemoval, done: done}
 	change.firstID = service.deriveRequestID(request.Id)
 	if id := request.Id; id != nil {
@@ -205,12 +165,11 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
 	}
 	// This also keeps a change that an unavailable shard would abort from holding back puts on the others.
-	service.findSealCutoff([]*pb.Span{request.Span}, func(now uint64, failure *pb.Error) {
+	service.findSealCutoff([]*pb.Span{request.Span}, func(_ uint64, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 			return
 		}
-		change.fence = chooseFence(request.Fence, now)
 		change.tryID(1)
 	})
 }

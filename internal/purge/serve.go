@@ -17,11 +17,13 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 		write.Purge = cmp.Or(write.Purge, &pb.PurgeOptions{})
 		write.Purge.ListsKeys = true
 	}
-	switch {
+	switch refusal := cmp.Or(pb.RequireFence(write), requireClaim(write)); {
+	case refusal != nil:
+		respond(&pb.Response{Error: refusal})
 	case write.Purge.GetSeal():
 		service.sealAndPurge(write, respond)
 	case write.Purge.GetName() != "":
-		service.serveNamed(write, respond)
+		service.newNamedWrite(write, respond).runAttempt()
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
 	case write.Cutoff != 0:
@@ -36,6 +38,20 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 			service.ServePurge(&pb.Request{Write: write}, respond, serve)
 		})
 	}
+}
+
+// requireClaim refuses a named write that is not one of the steps of a run. A node cannot tell whether its refusal of such a
+// write has arrived, and so whether the name must keep the cutoff.
+func requireClaim(write *pb.WriteRequest) *pb.Error {
+	switch options := write.Purge; {
+	case options.GetName() == "":
+	case !options.Seal && !options.ClaimsOnly && !options.KeepsClaim:
+		return newInvalidError("purge.name is %q, but neither purge.claims_only nor purge.keeps_claim is set; "+
+			"upgrade the client, or claim the name before the write", options.Name)
+	case options.RunId == 0:
+		return newInvalidError("purge.name is %q, but purge.run_id is 0; upgrade the client, or give each run a random ID", options.Name)
+	}
+	return nil
 }
 
 // admitPurge calls send if write is within the limits, and otherwise responds. The limits do not apply to

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 // NewTLSConfig returns a copy of config that expects the host of address, unless config names a server.
@@ -36,5 +38,6 @@ func NewCredentials(address string, tlsConfig *tls.Config) credentials.Transport
 // NewChannel returns a gRPC channel to address that has not connected yet. tlsConfig may be nil.
 func NewChannel(address string, tlsConfig *tls.Config, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options = append([]grpc.DialOption{grpc.WithTransportCredentials(NewCredentials(address, tlsConfig))}, options...)
+	options = append(options, grpc.WithChainUnaryInterceptor(pb.InterceptWithFence))
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), options...)
 }

@@ -66,9 +66,12 @@ func CheckCall(ctx context.Context, own Identity) *pb.Error {
 	return Identity{identity.ClusterID(ids[0]), identity.NodeID(ids[1])}.Check(own)
 }
 
-// FetchClusterID returns the cluster of the node that connection reaches.
+// FetchClusterID returns the cluster of the node that connection reaches. It fails for a node with an earlier API version.
 func FetchClusterID(ctx context.Context, connection grpc.ClientConnInterface) (identity.ClusterID, error) {
 	response, err := pb.NewKeyValueClient(connection).GetRoutes(ctx, &pb.GetRoutesRequest{Span: pb.NewSpan(keyspan.FromKey([]byte{0}))})
+	if err == nil {
+		err = response.CheckAPIVersion()
+	}
 	return identity.ClusterID(response.GetClusterId()), err
 }
 

@@ -24,8 +24,15 @@ const markup = "<img src=x onerror=alert(1)>"
 
 // commitRetentionPurge returns the ID of a purge with the cutoff 2024-05-06 07:08:09 UTC.
 func commitRetentionPurge(t *testing.T, client pb.KeyValueClient, name string, span keyspan.Span) string {
-	response, err := client.Write(t.Context(), &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(span)},
-		Cutoff: uint64(time.Date(2024, 5, 6, 7, 8, 9, 0, time.UTC).UnixNano()), Purge: &pb.PurgeOptions{Name: name}})
+	write := &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(span)},
+		Cutoff: uint64(time.Date(2024, 5, 6, 7, 8, 9, 0, time.UTC).UnixNano()), Purge: &pb.PurgeOptions{Name: name}}
+	if name != "" {
+		write.Purge.RunId, write.Purge.ClaimsOnly = 1, true
+		_, err := client.Write(t.Context(), write)
+		require.NoError(t, err)
+		write.Purge.ClaimsOnly, write.Purge.KeepsClaim = false, true
+	}
+	response, err := client.Write(t.Context(), write)
 	require.NoError(t, err)
 	return response.PurgeId
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -43,56 +42,16 @@ func (server *Server) authorizeSeals(caller Caller, spans []*pb.Span) (denial *p
 	return denial
 }
 
-// interceptChange fences a change. One without a fence gets one, and is dropped if its caller has gone by then.
+// interceptChange runs a change under its fence, and refuses one that has none.
 func (server *Server) interceptChange(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	method := info.FullMethod
 	field, sealSpans := pb.FindFenceField(request)
-	if field == nil {
-		return server.handleAwaited(ctx, request, method, handle)
+	if field == nil || len(sealSpans) > 0 { // The purge service requires the fence of seals, and the shards' leaders check the roles.
+		return server.handleAwaited(ctx, request, info.FullMethod, handle)
 	}
-	if token := (*field).GetToken(); token != 0 {
-		return server.runChange(ctx, request, &pb.Fence{Token: token}, method, handle)
+	if refusal := pb.RequireFence(request); refusal != nil {
+		return nil, refusal
 	}
-	if validated, hasValidation := request.(interface{ Validate() *pb.Error }); hasValidation {
-		if failure := validated.Validate(); failure != nil {
-			return nil, failure
-		}
-	}
-	for {
-		fence, err := server.issueFence(ctx, sealSpans)
-		if err != nil {
-			return nil, err
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, status.FromContextError(err).Err()
-		}
-		identified, _ := request.(interface{ GetId() *pb.RequestId })
-		fence.IsImplicit = identified != nil && identified.GetId() != nil // The caller then decides whether to try again.
-		response, err := server.runChange(ctx, request, fence, method, handle)
-		if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
-			return response, err
-		}
-	}
-}
-
-// serveUnfencedPurge fixes the fence of a stream's purge with a seal, and drops the purge if the stream has ended by then.
-func (call *streamCall) serveUnfencedPurge(request *pb.Request) {
-	stream, server := call.stream, call.stream.server
-	if denial := server.authorizeSeals(stream.caller, request.Write.RangeDeletes); denial != nil {
-		call.queueResponse(&pb.Response{Error: denial})
-		return
-	}
-	server.node.Purges.IssueSealFence(request.Write.RangeDeletes, func(fence *pb.Fence, failure *pb.Error) {
-		if stream.isClosed.Load() || stream.transport.isCancelled() {
-			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream of a purge without a fence has ended")
-		}
-		if failure != nil {
-			call.queueResponse(&pb.Response{Error: failure})
-			return
-		}
-		request.Write.Purge.Fence = &pb.Fence{Token: fence.Token, IsImplicit: true}
-		server.serve(request, call.queueResponse)
-	})
+	return server.runChange(ctx, request, *field, info.FullMethod, handle)
 }
 
 // runChange runs a copy of request under fence. The directory refuses it unless the roles that authorized it are current,
@@ -101,11 +60,7 @@ func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fenc
 	caller, gate := getCaller(ctx), server.node.Access
 	for {
 		attempt := proto.Clone(request.(proto.Message))
-		field, sealSpans := pb.FindFenceField(attempt)
-		if len(sealSpans) > 0 { // The shards' leaders check the roles.
-			*field = fence
-			return handle(ctx, attempt)
-		}
+		field, _ := pb.FindFenceField(attempt)
 		*field = nil
 		encoded, err := proto.Marshal(attempt)
 		if err != nil {

@@ -91,6 +91,33 @@ func TestEveryChangingMethodHasAFence(t *testing.T) {
 	})
 }
 
+func TestChangeWithoutAFenceIsRefused(t *testing.T) {
+	t.Parallel()
+	connection := dialNode(t, localtest.StartCluster(t, local.Options{NodeCount: 1}).Nodes[0])
+	service := pb.NewKeyValueClient(connection)
+	stream, err := service.Stream(t.Context())
+	require.NoError(t, err)
+	for _, pair := range listOppositeChanges() {
+		call := pair[0]
+		field, _ := pb.FindFenceField(call.request)
+		*field = &pb.Fence{} // The connection would replace nil.
+		assert.ErrorContains(t, connection.Invoke(t.Context(), call.method, call.request, &emptypb.Empty{}), "fence.token is 0", "%v", call)
+		if write, isWrite := call.request.(*pb.WriteRequest); isWrite {
+			*field = nil
+			require.NoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{{Write: write}}}))
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			assert.ErrorContains(t, batch.Responses[0].Error, "fence.token is 0")
+		}
+	}
+	put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("tenant/1")}}}
+	_, err = service.Write(t.Context(), put)
+	require.NoError(t, err)
+	put.SealChange = &pb.SealChange{Span: pb.NewSpan(keyspan.Span{})}
+	_, err = service.Write(t.Context(), put)
+	require.ErrorContains(t, err, "only nodes may set it")
+}
+
 func TestDelayedChangeNeverUndoesALaterOne(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 6, Settings: []string{"--disable-balancing=true"}})
@@ -114,17 +141,12 @@ func TestDelayedChangeNeverUndoesALaterOne(t *testing.T) {
 		}, 2*time.Minute, 10*time.Millisecond, "%v", call)
 		return err
 	}
-	for _, hasLaterFence := range []bool{true, false} {
-		for _, pair := range listOppositeChanges() {
-			delayed, later := addFence(pair[0]), pair[1]
-			if hasLaterFence {
-				later = addFence(later)
-			}
-			if err := sendCall(later); err != nil {
-				require.ErrorContains(t, err, "no hold has the name", "%v", later)
-			}
-			assert.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, pb.GetErrorCode(sendCall(delayed)), "%v", delayed)
+	for _, pair := range listOppositeChanges() {
+		delayed, later := addFence(pair[0]), addFence(pair[1])
+		if err := sendCall(later); err != nil {
+			require.ErrorContains(t, err, "no hold has the name", "%v", later)
 		}
+		assert.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, pb.GetErrorCode(sendCall(delayed)), "%v", delayed)
 	}
 
 	// A retry that meets its own change succeeds, and does not apply it again.

@@ -70,7 +70,7 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 	server, span := service.server, request.Span.GetKeySpan()
 	return callOnLoop(ctx, server, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.identity.Load()
-		response := &pb.GetRoutesResponse{NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
+		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), IsClockUnchecked: !server.clock.HasEstimate(), Routes: server.node.Routes.List(span)}
 		if server.authorizer != nil {
 			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.

@@ -31,7 +31,8 @@ func TestRangeDeleteWithoutACutoffIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, batch.Responses[0].Error.GetCode(), "%v", options)
 	}
-	_, err = service.Write(t.Context(), &pb.WriteRequest{RangeDeletes: spans, Purge: &pb.PurgeOptions{Name: "job", RequiresClaim: true}})
+	claim := &pb.PurgeOptions{Name: "job", RequiresClaim: true, ClaimsOnly: true, RunId: 1}
+	_, err = service.Write(t.Context(), &pb.WriteRequest{RangeDeletes: spans, Purge: claim})
 	require.ErrorContains(t, err, "no earlier run has claimed")
 	read, err := service.Get(t.Context(), &pb.GetRequest{Key: key})
 	require.NoError(t, err)

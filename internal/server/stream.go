@@ -149,10 +149,6 @@ func (call *streamCall) start() {
 func (call *streamCall) serveRequest() {
 	request := call.request
 	call.request = nil
-	if purge := request.Write.GetPurge(); purge.GetSeal() && purge.Fence.GetToken() == 0 && len(request.Write.RangeDeletes) > 0 {
-		call.serveUnfencedPurge(request)
-		return
-	}
 	call.stream.server.serve(request, call.queueResponse)
 }
 

@@ -44,7 +44,7 @@ func TestInterruptedSealedPurgeIsWholeOrAbsent(t *testing.T) {
 						return remainingCount == 0
 					})
 					gateway.process.Post(func() {
-						gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", keys...)}, func(*pb.Response) {})
+						scenario.serveWithSteps(gateway.node, scenario.makeSealedPurge("", keys...), func(*pb.Response) {})
 					})
 					if isKilled = scenario.runUntil(func() bool { return remainingCount <= 0 }, 100*time.Millisecond); isKilled {
 						gateway.kill(time.Second)
@@ -93,12 +93,12 @@ func TestUndecidedSealedPurgeHoldsBackPutsAndRemovals(t *testing.T) {
 		})()
 		var purged, put *pb.Response
 		gateway.process.Post(func() {
-			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1, 7, 8)}, func(response *pb.Response) { purged = response })
+			scenario.serveWithSteps(gateway.node, scenario.makeSealedPurge("", 1, 7, 8), func(response *pb.Response) { purged = response })
 		})
 		require.True(t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
 		gateway.process.Post(func() {
 			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(7)}}}
-			gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { put = response })
+			scenario.serveWithSteps(gateway.node, write, func(response *pb.Response) { put = response })
 		})
 		isRemoved := false
 		scenario.changeSeal(makeKeySpan(8, 9), true, 2*time.Second, func(failure *pb.Error) { isRemoved = failure == nil })
@@ -119,7 +119,7 @@ func TestPutThatWaitsForASealedPurgeIsNotLogged(t *testing.T) {
 			return request.CheckPreparedPuts != nil
 		})
 		gateway.process.Post(func() {
-			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1, 8)}, func(*pb.Response) {})
+			scenario.serveWithSteps(gateway.node, scenario.makeSealedPurge("", 1, 8), func(*pb.Response) {})
 		})
 		require.True(t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
 		put, isAnswered := scenario.makePut(8), false
@@ -140,7 +140,7 @@ func TestChildOfASplitHoldsBackThePutsOfAnUndecidedSealedPurge(t *testing.T) {
 			return request.CheckPreparedPuts != nil
 		})
 		gateway.process.Post(func() {
-			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1, 8)}, func(*pb.Response) {})
+			scenario.serveWithSteps(gateway.node, scenario.makeSealedPurge("", 1, 8), func(*pb.Response) {})
 		})
 		require.True(t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
 		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
@@ -149,7 +149,7 @@ func TestChildOfASplitHoldsBackThePutsOfAnUndecidedSealedPurge(t *testing.T) {
 		var put *pb.Response
 		gateway.process.Post(func() {
 			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(8)}}}
-			gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { put = response })
+			scenario.serveWithSteps(gateway.node, write, func(response *pb.Response) { put = response })
 		})
 		scenario.servePut(gateway, 9)
 		scenario.runFor(500 * time.Millisecond)
@@ -172,7 +172,7 @@ func TestPausedHomeLeaderOfASealedPurgeReversesNoLaterCall(t *testing.T) {
 					scenario.servePut(gateway, index)
 				}
 				write.Purge.Fence = scenario.issueFence(gateway, write.RangeDeletes...)
-				scenario.pauseAtRequest(home, isLast, func(home *node.Node) { home.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+				scenario.pauseAtRequest(home, isLast, func(home *node.Node) { scenario.serveWithSteps(home, write, func(*pb.Response) {}) })
 				scenario.requireSealChange(makeKeySpan(2, 9), true)
 				scenario.servePut(gateway, 2)
 				scenario.servePut(gateway, 8)
@@ -196,8 +196,8 @@ func (scenario *scenario) listSealed(gateway *machine, keyIndexes ...int) (isSea
 }
 
 func (scenario *scenario) serveSealChange(gateway *machine, request *pb.SealRequest, isRemoval bool) *pb.Error {
-	_, failure := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.SealResponse, *pb.Error)) {
-		service.ChangeSeal("", request, isRemoval, done)
+	_, failure := callPurges(scenario, gateway, func(_ *purge.Service, done func(*pb.SealResponse, *pb.Error)) {
+		changeSealWithFence(gateway.node, "", request, isRemoval, done)
 	})
 	return failure
 }
@@ -218,7 +218,9 @@ func TestInterruptedChangeOfSealsIsWholeOrAbsent(t *testing.T) {
 						remainingCount--
 						return remainingCount == 0
 					})
-					gateway.process.Post(func() { gateway.node.Purges.ChangeSeal("", request, isRemoval, func(*pb.SealResponse, *pb.Error) {}) })
+					gateway.process.Post(func() {
+						changeSealWithFence(gateway.node, "", request, isRemoval, func(*pb.SealResponse, *pb.Error) {})
+					})
 					if isKilled = scenario.runUntil(func() bool { return remainingCount <= 0 }, 100*time.Millisecond); isKilled {
 						gateway.kill(time.Second)
 						if victimIndex != 4 {
@@ -281,7 +283,7 @@ func TestHalfResolvedChangeOfSealsIsNotVisible(t *testing.T) {
 				isDecided = isDecided || isResolve
 				return isResolve
 			})
-			scenario.runSealCall(sealCall{span: span, isRemoval: isRemoval, hasFence: true, attemptTimeout: 10 * time.Second}, func(*pb.Error) {})
+			scenario.runSealCall(sealCall{span: span, isRemoval: isRemoval, attemptTimeout: 10 * time.Second}, func(*pb.Error) {})
 			require.True(t, scenario.runUntil(func() bool { return isDecided }, time.Second))
 			require.Equal(t, []bool{!isRemoval}, scenario.listSealed(gateway, 0))
 			scenario.world.Schedule(500*time.Millisecond, func() { scenario.world.SetFilter(nil) })
@@ -299,7 +301,7 @@ func TestOppositeChangesOfSealsHaveOneOrder(t *testing.T) {
 		activeCount := 2
 		for index, span := range []*pb.Span{makeKeySpan(0, 12), makeKeySpan(5, 12)} {
 			scenario.world.Schedule(drawDuration(scenario.random, time.Microsecond, 5*time.Millisecond), func() {
-				call := sealCall{span: span, isRemoval: (trial+index)%2 == 0, hasFence: true, attemptTimeout: time.Second}
+				call := sealCall{span: span, isRemoval: (trial+index)%2 == 0, attemptTimeout: time.Second}
 				scenario.runSealCall(call, func(failure *pb.Error) {
 					require.Nil(t, failure)
 					activeCount--

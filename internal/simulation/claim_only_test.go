@@ -65,7 +65,7 @@ func TestOverloadAfterAClaimKeepsTheCutoff(t *testing.T) {
 				gateway.node.Coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: makeKey(index % scenario.keyCount)}}, func(*pb.Response) {})
 			}
 		})
-		write.Id.Sequence++
+		write.Id.Sequence, write.Purge.KeepsClaim = 2, true
 		failure := scenario.serveWrite(gateway, write).Error
 		require.ErrorContains(t, failure, "is forwarding")
 		isBlocked = false
@@ -128,7 +128,7 @@ func makeRelease(write *pb.WriteRequest) *pb.WriteRequest {
 func TestRefusalThatTheClientMayMissKeepsTheCutoff(t *testing.T) {
 	runRefusedWriteScenario(t, false, func(scenario *scenario, gateway *machine, write *pb.WriteRequest) {
 		require.True(scenario.t, scenario.isNameClaimed(gateway, write))
-		require.Nil(scenario.t, scenario.serveWrite(gateway, makeRelease(write)).Error)
+		require.ErrorContains(scenario.t, scenario.serveWrite(gateway, makeRelease(write)).Error, "another run has adopted it")
 		require.True(scenario.t, scenario.isNameClaimed(gateway, write), "a delayed release keeps the rerun's claim")
 	})
 }

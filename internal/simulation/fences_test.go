@@ -1,19 +1,16 @@
 package simulation
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -50,11 +47,14 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 		"before the purge":  sendsPurge,
 	} {
 		for _, variant := range []string{"unnamed", "named", "unfenced", "unfenced with a clock that is ahead"} {
+			if isLast != nil && strings.HasPrefix(variant, "unfenced") {
+				continue // It is refused before that step.
+			}
 			t.Run(step+"/"+variant, func(t *testing.T) {
 				runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 					other, write := scenario.machines[3], scenario.makeSealedPurge("", 1, 8)
 					if variant == "named" {
-						write.Purge.Name = "job"
+						write.Purge.Name, write.Purge.RunId = "job", 1
 					}
 					isClockAhead := strings.HasSuffix(variant, "ahead")
 					if isClockAhead {
@@ -81,10 +81,6 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 						gateway.process.Post(func() { sendPurge(gateway.node) })
 					}
 					require.True(scenario.t, scenario.runUntil(func() bool { return isAnswered }, time.Minute))
-					if isLast == nil && isClockAhead {
-						assert.True(knownbug.ExpectFailure(scenario.t, "unfenced-sealed-purge"), scenario.hasRow(other, 8))
-						return
-					}
 					require.True(scenario.t, scenario.hasRow(other, 8))
 					scenario.servePut(other, 8)
 				})
@@ -93,21 +89,16 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 	}
 }
 
-func TestDelayedChangeOfSealsWithoutAFenceNeedsARetry(t *testing.T) {
-	for _, isRemoval := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
-			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-				delayed := scenario.newSealRequest(makeKeySpan(1, 9))
-				scenario.requireSealChange(delayed.Span, !isRemoval)
-				require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, scenario.serveSealChange(gateway, delayed, isRemoval).GetCode())
-				require.Equal(scenario.t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
-				// A caller that is still there repeats the call. Its clock may be behind.
-				require.Nil(scenario.t, scenario.serveSealChange(gateway, delayed, isRemoval))
-				require.Equal(scenario.t, []bool{!isRemoval, !isRemoval}, scenario.listSealed(gateway, 1, 8))
-				scenario.requireSealChange(delayed.Span, true)
-			})
-		})
-	}
+func TestChangeOfSealsWithoutAFenceIsRefused(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		for _, isRemoval := range []bool{true, false} {
+			request := scenario.newSealRequest(makeKeySpan(1, 9))
+			request.Fence = &pb.Fence{}
+			scenario.requireSealChange(request.Span, !isRemoval)
+			require.ErrorContains(scenario.t, scenario.serveSealChange(gateway, request, isRemoval), "fence.token is 0")
+			require.Equal(scenario.t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
+		}
+	})
 }
 
 func TestRevocationRefusesDelayedFencedChange(t *testing.T) {

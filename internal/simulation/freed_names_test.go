@@ -3,13 +3,13 @@ package simulation
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestRefusedRerunByTheSameClientKeepsTheCutoff(t *testing.T) {
@@ -31,26 +31,21 @@ func TestRefusedRerunByTheSameClientKeepsTheCutoff(t *testing.T) {
 	})
 }
 
-// Without a run_id, as from the client of b80e273, only the rerun's claims_only separates the runs.
 func TestReleaseByARerunOfTheSameClientKeepsTheCutoff(t *testing.T) {
-	for _, runIDs := range [][2]uint64{{0, 0}, {1, 2}} {
-		t.Run(fmt.Sprint(runIDs), func(t *testing.T) {
-			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-				t, write := scenario.t, scenario.makePurge("job", 1)
-				write.Mutations, write.Cutoff = []*pb.Mutation{{Key: makeKey(2)}}, scenario.servePut(gateway, 1)
-				for _, write.Purge.RunId = range runIDs { // The first run is interrupted after its claim.
-					require.Nil(t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
-					write.Id.Sequence++
-				}
-				write.Purge.KeepsClaim = true
-				scenario.sendToFullDisk(gateway, write)
-				release := makeRelease(write)
-				release.Id.Sequence = write.Id.Sequence + 1
-				require.Nil(t, scenario.serveWrite(gateway, release).Error)
-				require.True(t, scenario.isNameClaimed(gateway, write))
-			})
-		})
-	}
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, write := scenario.t, scenario.makePurge("job", 1)
+		write.Mutations, write.Cutoff = []*pb.Mutation{{Key: makeKey(2)}}, scenario.servePut(gateway, 1)
+		for _, write.Purge.RunId = range []uint64{1, 2} { // The first run is interrupted after its claim.
+			require.Nil(t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
+			write.Id.Sequence++
+		}
+		write.Purge.KeepsClaim = true
+		scenario.sendToFullDisk(gateway, write)
+		release := makeRelease(write)
+		release.Id.Sequence = write.Id.Sequence + 1
+		require.Nil(t, scenario.serveWrite(gateway, release).Error)
+		require.True(t, scenario.isNameClaimed(gateway, write))
+	})
 }
 
 func TestDelayedReleaseKeepsTheClaimOfTheSameClientsNextRun(t *testing.T) {
@@ -94,37 +89,114 @@ func TestRefusedRerunWithASealKeepsTheName(t *testing.T) {
 	})
 }
 
-// The same requests come from a client of 128b67c that gets the abort, and retries within its call.
-func TestRefusedRerunAfterALostAbortOfAnOldClientKeepsTheCutoff(t *testing.T) {
+func TestNamedWriteOutsideARunIsRefused(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		for expected, options := range map[string]*pb.PurgeOptions{
+			"neither purge.claims_only nor purge.keeps_claim": {Name: "job"},
+			"purge.run_id is 0":            {Name: "job", ClaimsOnly: true},
+			"send purge.claims_only first": {Name: "job", KeepsClaim: true, RunId: 1},
+		} {
+			write := scenario.makePurge("", 1)
+			write.Purge, write.Cutoff = options, scenario.servePut(gateway, 1)
+			require.ErrorContains(scenario.t, scenario.serveOnGateway(gateway, &pb.Request{Write: write}).Error, expected)
+			require.True(scenario.t, scenario.hasRow(gateway, 1))
+		}
+		scenario.requireFreeName(gateway, scenario.makePurge("job", 1), 1)
+	})
+}
+
+// serveUnansweredRun claims the name of write and serves write. The client misses the response, so it sends no release.
+func (scenario *scenario) serveUnansweredRun(gateway *machine, write *pb.WriteRequest) (lostResponse *pb.Response) {
+	require.Nil(scenario.t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
+	write.Id.Sequence, write.Purge.KeepsClaim = write.Id.Sequence+1, true
+	return scenario.serveWrite(gateway, write)
+}
+
+func TestRefusedRerunAfterALostAbortKeepsTheCutoff(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, write := scenario.t, scenario.makePurge("job", 1, scenario.keyCount-1)
 		write.Cutoff = scenario.servePut(gateway, 1)
 		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetPrepare() != nil })
-		lostResponse := scenario.serveWrite(gateway, write) // The client reports an unknown outcome instead.
-		require.Equal(t, pb.ErrorCode_ERROR_CODE_ABORTED, lostResponse.Error.GetCode())
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_ABORTED, scenario.serveUnansweredRun(gateway, write).Error.GetCode())
 		scenario.world.SetFilter(nil)
 		scenario.limitPurgesToOneShard(gateway)
-		write.Id.Sequence++
-		require.ErrorContains(t, scenario.serveWrite(gateway, write).Error, "shards")
-		assert.True(knownbug.ExpectFailure(t, "old-client-loses-cutoff"), scenario.isNameClaimed(gateway, write))
+		require.ErrorContains(t, scenario.serveWrite(gateway, scenario.makePurge("job", 1, scenario.keyCount-1)).Error, "shards")
+		assert.True(t, scenario.isNameClaimed(gateway, write))
 	})
 }
 
-// The client of 128b67c sends neither claims_only nor keeps_claim.
-func TestLostRefusalOfAnOldClientKeepsTheCutoff(t *testing.T) {
+func TestLostRefusalKeepsTheCutoff(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, write, rerun := scenario.t, scenario.makePurge("job", 1, 2), scenario.makePurge("job", 1, 2)
 		scenario.servePut(gateway, 0)
 		write.Cutoff = scenario.servePut(gateway, 1)
 		write.Precondition = &pb.Precondition{Key: makeKey(0), IfAbsent: true}
-		lostResponse := scenario.serveWrite(gateway, write) // The client reports an unknown outcome instead.
-		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, lostResponse.Error.GetCode())
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, scenario.serveUnansweredRun(gateway, write).Error.GetCode())
 
 		scenario.servePut(gateway, 2)
 		require.Nil(t, scenario.serveWrite(gateway, scenario.makePurge("remove-precondition-key", 0)).Error)
 		rerun.Precondition = write.Precondition
 		require.Nil(t, scenario.serveWrite(gateway, rerun).Error)
 		require.False(t, scenario.hasRow(gateway, 1))
-		assert.True(knownbug.ExpectFailure(t, "old-client-loses-cutoff"), scenario.hasRow(gateway, 2), "row 2 is above the first run's cutoff")
+		assert.True(t, scenario.hasRow(gateway, 2), "row 2 is above the first run's cutoff")
+	})
+}
+
+// claimConcurrently returns two runs of a purge of two shards that have both claimed its name, and are ready to send their writes.
+func (scenario *scenario) claimConcurrently(gateway *machine) (runs []*pb.WriteRequest) {
+	for range 2 {
+		write := scenario.makePurge("job", 1, scenario.keyCount-1)
+		write.Cutoff = scenario.servePut(gateway, 1)
+		require.Nil(scenario.t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
+		write.Id.Sequence, write.Purge.KeepsClaim = 2, true
+		runs = append(runs, write)
+	}
+	return runs
+}
+
+func TestConcurrentRunsThatAreAllRefusedFreeTheName(t *testing.T) {
+	for _, releaseOrder := range [][]int{{1, 0}, {0, 1, 0}} {
+		t.Run(fmt.Sprint(releaseOrder), func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				t, runs := scenario.t, scenario.claimConcurrently(gateway)
+				scenario.limitPurgesToOneShard(gateway)
+				for _, write := range runs {
+					require.ErrorContains(t, scenario.serveWrite(gateway, write).Error, "shards")
+				}
+				for position, runIndex := range releaseOrder {
+					failure := scenario.serveWrite(gateway, makeRelease(runs[runIndex])).Error
+					if position == 0 && runIndex == 0 { // The second run can still commit with the cutoff of the first.
+						require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.GetCode())
+					} else {
+						require.Nil(t, failure)
+					}
+				}
+				require.False(t, scenario.isNameClaimed(gateway, runs[0]))
+			})
+		})
+	}
+}
+
+func TestReleaseFailsOnceAnotherRunHasCommittedWithItsCutoff(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, runs := scenario.t, scenario.claimConcurrently(gateway)
+		scenario.limitPurgesToOneShard(gateway)
+		require.ErrorContains(t, scenario.serveWrite(gateway, runs[0]).Error, "shards")
+		runs[1].Purge.AllowLarge = true
+		require.Equal(t, runs[0].Cutoff, scenario.serveWrite(gateway, runs[1]).Write.GetCutoff())
+		scenario.runFor(time.Second)
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, scenario.serveWrite(gateway, makeRelease(runs[0])).Error.GetCode())
+	})
+}
+
+func TestRunThatRepeatsItsClaimStillFreesTheName(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, write := scenario.t, scenario.makePurge("job", 1)
+		write.Cutoff = scenario.servePut(gateway, 1)
+		for _, write.Id.Sequence = range []uint64{1, 2} {
+			require.Nil(t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
+		}
+		require.Nil(t, scenario.serveWrite(gateway, makeRelease(write)).Error)
+		require.False(t, scenario.isNameClaimed(gateway, write))
 	})
 }

@@ -70,7 +70,7 @@ func TestRerunRepeatsAPurgeWhoseResolutionWasGivenUp(t *testing.T) {
 		var first *pb.Response
 		write := scenario.makePurge("job", 1, 8)
 		gateway.process.Post(func() {
-			gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { first = response })
+			scenario.serveWithSteps(gateway.node, write, func(response *pb.Response) { first = response })
 		})
 		isPrepared := func(voter *machine) bool { return len(voter.findReplica(lostID).GetState().Prepared) > 0 }
 		require.True(t, scenario.runUntil(func() bool { return slices.ContainsFunc(others, isPrepared) }, time.Second))

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
-	"github.com/wilvane/tidemark/internal/purge/purgepb"
 )
 
 func (scenario *scenario) isErasedAfter(receipt *pb.Purge, duration time.Duration) bool {
@@ -100,35 +98,5 @@ func TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt(t *testing.T) {
 		require.NoError(t, scenario.findProblem())
 		assert.Zero(knownbug.ExpectFailure(t, "erasure-late-after-outage"), scenario.countNodesWithValue(put))
 		require.True(t, scenario.waitUntil(func() bool { return scenario.countNodesWithValue(put) == 0 }, scenario.erasureDeadline))
-	})
-}
-
-func TestNameOfFormatVersion1KeepsNoHashOfErasedValues(t *testing.T) {
-	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
-		t, write := scenario.t, scenario.makePurge("job", 1)
-		write.Mutations = scenario.makePut(2).Mutations
-		encoded, err := (&pb.WriteRequest{RangeDeletes: write.RangeDeletes, Mutations: write.Mutations}).MarshalVT()
-		require.NoError(t, err)
-		hash := sha256.Sum256(encoded)
-		serveDirectory := func(request *pb.Request) *pb.Response {
-			response, err := scenario.serveDirectoryRequest(gateway, request)
-			require.NoError(t, err)
-			return response
-		}
-		require.Nil(t, scenario.serveWrite(gateway, write).Error)
-		scenario.runFor(time.Second) // The publisher writes the claim again.
-		key, claim := []byte("purge/claim/job"), &purgepb.Claim{}
-		require.NoError(t, claim.UnmarshalVT(serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.Value))
-		claim.Fingerprint = hash[:]
-		encoded, err = claim.MarshalVT()
-		require.NoError(t, err)
-		serveDirectory(&pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: encoded}}}})
-		rerun := scenario.makePurge("job", 1)
-		rerun.Mutations = write.Mutations
-		require.Nil(t, scenario.serveWrite(gateway, rerun).Error, "the hash is not that of format version 1")
-
-		scenario.eraseKeys(gateway, 2)
-		stored := serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.GetValue()
-		assert.False(knownbug.ExpectFailure(t, "old-name-keeps-value-hash"), bytes.Contains(stored, hash[:]))
 	})
 }

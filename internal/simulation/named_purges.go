@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
@@ -36,7 +37,7 @@ func (cluster *cluster) scheduleNamedPurges() {
 			write = cluster.drawWrite()
 		}
 		write.Purge = &pb.PurgeOptions{Name: fmt.Sprint("job ", len(cluster.history.writes))}
-		if len(write.RangeDeletes) == 0 {
+		if len(write.RangeDeletes) == 0 && len(write.ListDeletedKeys()) == 0 {
 			write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(cluster.drawKey()))}
 		}
 		if len(write.Mutations) > 0 {
@@ -119,6 +120,7 @@ func (cluster *cluster) deleteFromBatch(write *pb.WriteRequest) {
 // namedRuns is the runs of one named write by several clients. The history records them as one call.
 type namedRuns struct {
 	cluster     *cluster
+	write       *pb.WriteRequest
 	activeCount int
 	// result is the first success. ownResultCount counts the successes without already_run.
 	result         *pb.WriteResponse
@@ -127,24 +129,24 @@ type namedRuns struct {
 	done           func(*pb.Response)
 }
 
-// sendWithReruns is sendWrite. For a named write, other clients also run it, and done gets the first success.
+// sendWithReruns is sendRun. For a named write, other clients also run it, and done gets the first success.
 func (client *client) sendWithReruns(write *pb.WriteRequest, deadline time.Duration, done func(*pb.Response)) {
 	cluster := client.cluster
 	if write.Purge.GetName() == "" {
-		client.sendWrite(write, deadline, done)
+		client.sendRun(write, deadline, done)
 		return
 	}
-	runs := &namedRuns{cluster: cluster, activeCount: 1 + drawElement(cluster.random, 1, 3), done: done}
+	runs := &namedRuns{cluster: cluster, write: proto.CloneOf(write), activeCount: 1 + drawElement(cluster.random, 1, 3), done: done}
 	for range runs.activeCount - 1 {
 		rerun, other := proto.CloneOf(write), drawElement(cluster.random, cluster.clients...)
 		if rerun.Purge.RequiresClaim = cluster.random.IntN(2) == 0; rerun.Purge.RequiresClaim {
 			rerun.Cutoff = 0
 		}
 		cluster.world.Schedule(drawDuration(cluster.random, 10*time.Millisecond, time.Second), func() {
-			other.sendWrite(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
+			other.sendRun(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
 		})
 	}
-	client.sendWrite(write, deadline, runs.handleResponse)
+	client.sendRun(write, deadline, runs.handleResponse)
 }
 
 func (runs *namedRuns) handleResponse(response *pb.Response) {
@@ -157,6 +159,9 @@ func (runs *namedRuns) handleResponse(response *pb.Response) {
 		}
 		if runs.activeCount == 0 && runs.result == nil {
 			runs.done(&pb.Response{Error: runs.failure})
+			if rankFailure(runs.failure) == 0 {
+				cluster.checkFreeName(runs.write)
+			}
 		}
 		return
 	}
@@ -166,7 +171,7 @@ func (runs *namedRuns) handleResponse(response *pb.Response) {
 	if runs.result == nil {
 		runs.result = actual
 		runs.done(response)
-		cluster.checkReceipt(actual)
+		cluster.checkReceipt(actual, runs.write.ListDeletedKeys())
 	}
 	if actual.PurgeId != runs.result.PurgeId || actual.Cutoff != runs.result.Cutoff || runs.ownResultCount > 1 {
 		cluster.reportFailure("two runs of a named purge got the results %v and %v", runs.result, actual)
@@ -185,15 +190,28 @@ func rankFailure(failure *pb.Error) int {
 	}
 }
 
+// checkFreeName requires that the name of write has no claim, after all of its runs were refused.
+func (cluster *cluster) checkFreeName(write *pb.WriteRequest) {
+	cluster.callAnyNode(func(gateway *node.Node) {
+		gateway.Purges.CheckPurge(write, func(preview *pb.CheckPurgeResponse, _ *pb.Error) {
+			cluster.counts["checked: names of refused runs"]++
+			if preview.GetIsInterrupted() {
+				cluster.reportFailure("every run of the purge named %q was refused, but the name keeps the cutoff %d", write.Purge.Name, preview.Cutoff)
+			}
+		})
+	}, func(*pb.Error) {})
+}
+
 // checkReceipt requires that the directory holds the receipt of an acknowledged purge after WaitForReceipts.
-func (cluster *cluster) checkReceipt(expected *pb.WriteResponse) {
+func (cluster *cluster) checkReceipt(expected *pb.WriteResponse, expectedKeys [][]byte) {
 	running := cluster.listRunning()
 	if len(running) == 0 {
 		return
 	}
 	gateway := drawElement(cluster.random, running...).node
 	compareReceipt := func(actual *shardpb.Receipt, failure *pb.Error) {
-		if cluster.countOutcome("receipt", failure); failure == nil && actual.GetCutoff() != expected.Cutoff {
+		cluster.countOutcome("receipt", failure)
+		if failure == nil && (actual.GetCutoff() != expected.Cutoff || !slices.EqualFunc(actual.GetKeys(), expectedKeys, bytes.Equal)) {
 			cluster.reportFailure("after WaitForReceipts, the purge %v has the receipt %v", expected, actual)
 		}
 	}

@@ -54,8 +54,10 @@ func (scenario *scenario) serveOnGateway(gateway *machine, request *pb.Request) 
 	return response
 }
 
-func (scenario *scenario) serveWrite(gateway *machine, write *pb.WriteRequest) *pb.Response {
-	return scenario.serveOnGateway(gateway, &pb.Request{Write: write})
+func (scenario *scenario) serveWrite(gateway *machine, write *pb.WriteRequest) (response *pb.Response) {
+	gateway.process.Post(func() { scenario.serveWithSteps(gateway.node, write, func(result *pb.Response) { response = result }) })
+	require.True(scenario.t, scenario.runUntil(func() bool { return response != nil }, time.Minute))
+	return response
 }
 
 func (scenario *scenario) servePut(gateway *machine, keyIndex int) (commit uint64) {
@@ -103,7 +105,7 @@ func (scenario *scenario) interruptAfterClaim(gateway *machine, write *pb.WriteR
 		isSent = isSent || isNamed
 		return isNamed
 	})
-	gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+	gateway.process.Post(func() { scenario.serveWithSteps(gateway.node, write, func(*pb.Response) {}) })
 	require.True(scenario.t, scenario.runUntil(func() bool { return isSent }, time.Second))
 	gateway.kill(time.Millisecond)
 	scenario.runFor(2 * time.Second)
@@ -197,11 +199,11 @@ func TestNamedBatchAppliesOnceAfterItsRequestHasExpired(t *testing.T) {
 func TestConcurrentRunsShareOneWrite(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		const runCount = 16
-		runs := &namedRuns{cluster: scenario.cluster, activeCount: runCount, done: func(*pb.Response) {}}
+		runs := &namedRuns{cluster: scenario.cluster, write: scenario.makePurge("job", 1, 9), activeCount: runCount, done: func(*pb.Response) {}}
 		for index := range runCount {
 			target, write := scenario.machines[index%founderCount], scenario.makePurge("job", 1, 9)
-			write.Id = nil
-			target.process.Post(func() { target.node.Serve(&pb.Request{Write: write}, runs.handleResponse) })
+			write.Id, write.Purge.CutoffArgument = nil, pb.DefaultCutoffArgument
+			target.process.Post(func() { scenario.serveWithSteps(target.node, write, runs.handleResponse) })
 		}
 		require.True(scenario.t, scenario.runUntil(func() bool { return runs.activeCount == 0 }, time.Minute))
 		require.Nil(scenario.t, runs.failure)
@@ -289,7 +291,7 @@ func TestPurgeRemovesThePutOfAnAcknowledgedNamedBatch(t *testing.T) {
 		write.Cutoff = scenario.servePut(gateway, 1)
 		scenario.advanceShard(makeKey(1), hlc.FromTime(scenario.world.GetWallTime().Add(time.Minute)))
 		scenario.runFor(time.Second)
-		gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+		gateway.process.Post(func() { scenario.serveWithSteps(gateway.node, write, func(*pb.Response) {}) })
 		require.True(scenario.t, scenario.runUntil(func() bool { return home.node.Coordinator.GetStats().CommitCount > 0 }, time.Second))
 		participant.powerOff(forever)
 		scenario.runFor(100 * time.Millisecond)

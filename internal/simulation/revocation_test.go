@@ -67,7 +67,7 @@ func TestRevocationRefusesDelayedSealChange(t *testing.T) {
 				isRemoval, delayedCount := operation == "remove", 0
 				changeSeal := func(isRemoval bool, done func(*pb.Error)) {
 					gateway.process.Post(func() {
-						gateway.node.Purges.ChangeSeal(tenant.name, scenario.newSealRequest(span), isRemoval,
+						changeSealWithFence(gateway.node, tenant.name, scenario.newSealRequest(span), isRemoval,
 							func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 					})
 				}
@@ -83,7 +83,7 @@ func TestRevocationRefusesDelayedSealChange(t *testing.T) {
 				if operation == "purge" {
 					write := newSealedPurge("", span)
 					write.Purge.Principal = tenant.name
-					gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+					gateway.process.Post(func() { scenario.serveWithSteps(gateway.node, write, func(*pb.Response) {}) })
 				} else {
 					changeSeal(isRemoval, func(*pb.Error) {})
 				}

@@ -136,8 +136,8 @@ func TestRemovalCompletesAmongSealedPurges(t *testing.T) {
 		// A purge that has waited for the removal is then stale, and its caller repeats it with a new ID.
 		var sendPurge func(mayAbort bool)
 		sendPurge = func(mayAbort bool) {
-			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1)}, func(response *pb.Response) {
-				if mayAbort && response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
+			scenario.serveWithSteps(gateway.node, scenario.makeSealedPurge("", 1), func(response *pb.Response) {
+				if mayAbort && response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE {
 					gateway.node.Loop.Schedule(attemptInterval, func() { sendPurge(false) })
 					return
 				}
@@ -158,11 +158,11 @@ func TestRemovalCompletesAmongSealedPurges(t *testing.T) {
 					pendingCount--
 				}
 				gateway.process.Post(func() {
-					gateway.node.Purges.ChangeSeal("", creation, false, func(_ *pb.SealResponse, failure *pb.Error) {
+					changeSealWithFence(gateway.node, "", creation, false, func(_ *pb.SealResponse, failure *pb.Error) {
 						if failure == nil {
 							finishCreation(nil, nil)
 						} else { // The removal has made its fence stale, so its caller repeats it.
-							gateway.node.Purges.ChangeSeal("", creation, false, finishCreation)
+							changeSealWithFence(gateway.node, "", creation, false, finishCreation)
 						}
 					})
 				})

@@ -21,12 +21,11 @@ const (
 
 // sealCall describes a call that changes a seal.
 type sealCall struct {
-	span                *pb.Span
-	isRemoval, hasFence bool
-	attemptTimeout      time.Duration
+	span           *pb.Span
+	isRemoval      bool
+	attemptTimeout time.Duration
 }
 
-// changeSeal is runSealCall without a fence.
 func (cluster *cluster) changeSeal(span *pb.Span, isRemoval bool, attemptTimeout time.Duration, done func(*pb.Error)) {
 	cluster.runSealCall(sealCall{span: span, isRemoval: isRemoval, attemptTimeout: attemptTimeout}, done)
 }
@@ -51,7 +50,7 @@ func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
 	var fence *pb.Fence
 	finish := func(response *pb.SealResponse, failure *pb.Error) {
 		if !isDone {
-			isDone, record.HasFence = true, call.hasFence
+			isDone, record.HasFence = true, true
 			record.EndTime, record.IsAcknowledged, record.Timestamp = cluster.getTime(), failure == nil, response.GetTimestamp()
 			cluster.printEvent("seal change %+v: %v", *record, failure)
 			cluster.countOutcome("seal change", failure)
@@ -76,7 +75,7 @@ func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
 	}
 	for index := range time.Duration(sealAttemptCount) {
 		cluster.world.Schedule(index*attemptTimeout, func() {
-			if !isDone && call.hasFence && fence == nil {
+			if !isDone && fence == nil {
 				cluster.requestSealFence(call.span, sendAttempt)
 			} else {
 				sendAttempt(fence)
@@ -93,7 +92,7 @@ func (cluster *cluster) newSealRequest(span *pb.Span) *pb.SealRequest {
 	return &pb.SealRequest{Span: span, Id: &pb.RequestId{ClientId: cluster.random.Uint64() | 1, Sequence: 1, Timestamp: uint64(now)}}
 }
 
-// scheduleSeals seals random spans, with or without a purge or a fence, and soon unseals most of them.
+// scheduleSeals seals random spans, with or without a purge, and soon unseals most of them.
 func (cluster *cluster) scheduleSeals() {
 	cluster.world.Schedule(drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 		if !cluster.isFaultPhase() {
@@ -102,7 +101,6 @@ func (cluster *cluster) scheduleSeals() {
 		cluster.scheduleSeals()
 		span, attemptTimeout := cluster.drawSpan(), drawDuration(cluster.random, 20*time.Millisecond, time.Second)
 		call := sealCall{span: span, attemptTimeout: attemptTimeout}
-		call.hasFence = cluster.random.IntN(4) != 0
 		scheduleRemoval := func(*pb.Error) {
 			cluster.world.Schedule(time.Nanosecond+drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 				if cluster.isFaultPhase() {
@@ -115,25 +113,21 @@ func (cluster *cluster) scheduleSeals() {
 			cluster.runSealCall(call, scheduleRemoval)
 			return
 		}
-		if call.hasFence {
-			cluster.requestSealFence(span, func(fence *pb.Fence) {
-				if cluster.isFaultPhase() {
-					cluster.runSealedPurge(span, fence, scheduleRemoval)
-				}
-			})
-		} else {
-			cluster.runSealedPurge(span, nil, scheduleRemoval)
-		}
+		cluster.requestSealFence(span, func(fence *pb.Fence) {
+			if cluster.isFaultPhase() {
+				cluster.runSealedPurge(span, fence, scheduleRemoval)
+			}
+		})
 	})
 }
 
-// runSealedPurge makes and records a purge with a seal. fence may be nil.
+// runSealedPurge makes and records a purge with a seal.
 func (cluster *cluster) runSealedPurge(span *pb.Span, fence *pb.Fence, done func(*pb.Error)) {
 	recordIndex := len(cluster.history.writes)
 	write := newSealedPurge(drawElement(cluster.random, "", fmt.Sprint("offboarding ", recordIndex)), span)
 	write.Purge.Fence = fence
 	drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
-		cluster.history.writes[recordIndex].HasFence = fence != nil
+		cluster.history.writes[recordIndex].HasFence = true
 		done(failure)
 	})
 }

@@ -139,7 +139,7 @@ func TestRerunOfASealedPurgeIgnoresEarlierCutoffs(t *testing.T) {
 			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 				t, other := scenario.t, scenario.machines[3]
 				scenario.pauseAtRequest(gateway, isLast, func(gateway *node.Node) {
-					gateway.Serve(&pb.Request{Write: scenario.makeSealedPurge("job", 1, 8)}, func(*pb.Response) {})
+					scenario.serveWithSteps(gateway, scenario.makeSealedPurge("job", 1, 8), func(*pb.Response) {})
 				})
 				gateway.kill(time.Millisecond)
 				scenario.dropShardRequests(isLast)
@@ -164,7 +164,7 @@ func TestRemovalDuringASealedPurgeAbortsIt(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		var result *pb.Response
 		scenario.pauseAtRequest(gateway, sendsPurge, func(gateway *node.Node) {
-			gateway.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1)}, func(response *pb.Response) { result = response })
+			scenario.serveWithSteps(gateway, scenario.makeSealedPurge("", 1), func(response *pb.Response) { result = response })
 		})
 		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
 			scenario.changeSeal(makeKeySpan(1, 2), true, time.Second, done)
@@ -172,7 +172,7 @@ func TestRemovalDuringASealedPurgeAbortsIt(t *testing.T) {
 		scenario.servePut(scenario.machines[3], 1)
 		gateway.process.Resume()
 		require.True(scenario.t, scenario.runUntil(func() bool { return result != nil }, time.Minute))
-		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_ABORTED, result.Error.GetCode())
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, result.Error.GetCode())
 		require.True(scenario.t, scenario.hasRow(gateway, 1))
 		scenario.servePut(gateway, 1)
 	})
@@ -189,9 +189,9 @@ func TestPausedAttemptDoesNotReverseALaterChange(t *testing.T) {
 				}
 				sendAttempt := func(target *node.Node, done func(*pb.Error)) {
 					if isRemoval || operation == "create" {
-						target.Purges.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+						changeSealWithFence(target, "", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 					} else {
-						target.Serve(&pb.Request{Write: write}, func(response *pb.Response) { done(response.Error) })
+						scenario.serveWithSteps(target, write, func(response *pb.Response) { done(response.Error) })
 					}
 				}
 				isAnswered := false

@@ -31,7 +31,7 @@ def serve_calls(respond: Callable[[str, Any], bytes], credentials: Any = None, a
 
     class Handler:
         def service(self, details: Any) -> Any:
-            routes = kv_pb2.GetRoutesResponse(cluster_id=7).SerializeToString()
+            routes = kv_pb2.GetRoutesResponse(cluster_id=7, api_version=1).SerializeToString()
             return grpc.unary_unary_rpc_method_handler(
                 lambda _, context: routes if details.method.endswith("/GetRoutes") else respond(details.method, context)
             )

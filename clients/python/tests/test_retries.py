@@ -228,7 +228,39 @@ def test_named_purge_is_refused_only_if_its_name_is_unchanged(
         client.delete_range(Span.from_prefix(b"refused/"), name="refused", cutoff=time.time_ns())
 
 
-@pytest.mark.xfail(strict=True, raises=tidemark.PermissionDeniedError, reason="journal/bug-python-refusal-keeps-claim.md")
+def test_node_with_an_earlier_api_version_is_refused(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tidemark._connection.API_VERSION", 1000)
+    with pytest.raises(tidemark.InvalidArgumentError, match="expected at least 1000"):
+        Client(cluster.addresses)
+
+
+@pytest.mark.parametrize("code", [kv_pb2.ERROR_CODE_UNAVAILABLE, kv_pb2.ERROR_CODE_ABORTED])
+def test_denial_of_a_sealed_purge_that_may_hold_its_name_is_an_interruption(proxy: Proxy, proxied: Client, code: kv_pb2.ErrorCode) -> None:
+    proxy.faults = [code, kv_pb2.ERROR_CODE_PERMISSION_DENIED]
+    with pytest.raises(tidemark.UnavailableError):
+        proxied.delete_range(Span.from_prefix(b"denied-seal/"), name="denied-seal", seal=True)
+
+
+def test_claim_that_is_refused_after_an_abort_is_released(client: Client, proxy: Proxy, proxied: Client) -> None:
+    span = Span.from_prefix(b"aborted-claim/")
+    proxy.faults = [lambda: None, kv_pb2.ERROR_CODE_ABORTED, kv_pb2.ERROR_CODE_INVALID_ARGUMENT]
+    with pytest.raises(tidemark.InvalidArgumentError):
+        proxied.delete_range(span, name="aborted-claim")
+    client.put(b"aborted-claim/1", b"")
+    client.delete_range(span, name="aborted-claim")
+    assert client.get(b"aborted-claim/1") is None
+
+
+def test_named_batch_of_point_deletes_applies_once(client: Client) -> None:
+    batch = tidemark.Batch().delete(b"named-keys/2").delete(b"named-keys/1").set_purge_name("named-keys")
+    first = client.write(batch)
+    assert first.cutoff == first.commit_timestamp - 1
+    assert list(client.get_named_purge("named-keys").keys) == [b"named-keys/1", b"named-keys/2"]
+    client.put(b"named-keys/1", b"")
+    assert client.write(batch).already_run
+    assert client.get(b"named-keys/1") is not None
+
+
 def test_refusal_after_a_lost_response_to_a_claim_is_an_interruption(proxy: Proxy, proxied: Client) -> None:
     proxy.faults = [lambda: None, kv_pb2.ERROR_CODE_PERMISSION_DENIED]
     with pytest.raises(tidemark.UnavailableError):

@@ -94,6 +94,25 @@ test("only the rerun of a named purge needs no cutoff", async (context) => {
   assert.deepEqual(await timingOut.write(purge), { ...first, alreadyRun: true });
 });
 
+test("a named batch of point deletes applies once", async () => {
+  const batch = { mutations: [{ key: Buffer.from("k/1"), delete: true }], purge: { name: "keys" } };
+  const first = await db.write(batch);
+  assert.notEqual(first.purgeId, "");
+  await putAll();
+  assert.deepEqual(await db.write(batch), { ...first, alreadyRun: true });
+  assert.deepEqual(await listKeys(), keys);
+});
+
+test("a node with an earlier API version is refused", async (context) => {
+  for (const clusterId of [undefined, "7"]) {
+    const client = new Tidemark([nodes[0].address], { clusterId, cutoffTimeoutMs });
+    context.after(() => client.close());
+    const routes = { apiVersion: 0, clusterId: "7", nodeId: 1 };
+    context.mock.method(client["nodes"][0], "getRoutes", (...args: unknown[]) => (args[3] as grpc.requestCallback<unknown>)(null, routes));
+    await assert.rejects(client.write({ rangeDeletes: [span], purge: { name: "old" } }), { message: /has API version 0/ });
+  }
+});
+
 test("a named purge whose claim is not confirmed is not applied", async (context) => {
   const requests: Batch[] = [];
   const failing = new Tidemark(listAddresses(), { cutoffTimeoutMs });
@@ -115,6 +134,7 @@ test("a named purge is refused only if its name is unchanged", async (context) =
     ["OVERLOADED", "OVERLOADED", "OVERLOADED"],
     ["OVERLOADED", "PERMISSION_DENIED", "PERMISSION_DENIED"],
     ["UNAVAILABLE", "OVERLOADED", "UNAVAILABLE"],
+    ["UNAVAILABLE", "PERMISSION_DENIED", "UNAVAILABLE"],
     [undefined, "OVERLOADED", "UNAVAILABLE"],
     [undefined, "PERMISSION_DENIED", "UNAVAILABLE"],
   ]) {

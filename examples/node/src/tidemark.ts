@@ -22,6 +22,8 @@ import type { Span } from "./generated/tidemark/v1/Span";
 import type { WriteRequest } from "./generated/tidemark/v1/WriteRequest";
 import type { WriteResponse__Output } from "./generated/tidemark/v1/WriteResponse";
 
+/** An earlier node would ignore fields of the requests. */
+const API_VERSION = 1;
 const MAX_MESSAGE_BYTES = 17 << 20;
 const [MAX_BATCH_BYTES, MAX_VALUE_BYTES, OPERATION_BYTES] = [16 << 20, 4 << 20, 16];
 const CALL_TIMEOUT_MS = 30_000;
@@ -42,6 +44,8 @@ const CHANNEL_OPTIONS = {
   "grpc.use_local_subchannel_pool": 1,
 };
 const RELEASING_CODES = new Set(["INVALID_ARGUMENT", "DISK_FULL", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"]);
+/** The failures that can follow the claim of a name. */
+const CLAIMING_CODES = new Set(["UNAVAILABLE", "ABORTED", "CONFLICT", "OUTCOME_UNKNOWN"]);
 const RETRYABLE_CODES = new Set(["UNAVAILABLE", "OVERLOADED", "CONFLICT", "OUTCOME_UNKNOWN"]);
 const REFUSAL_CODES = new Set(["INVALID_ARGUMENT", "PERMISSION_DENIED", "CLOSED"]);
 
@@ -170,6 +174,9 @@ type Attempt<Response> = (node: KeyValueClient, metadata: grpc.Metadata, options
 export class Tidemark {
   private readonly nodes: KeyValueClient[];
   private nodeIndex = 0;
+  /** "0" accepts any cluster. */
+  private readonly expectedClusterId: string;
+  /** Set once an endpoint has reported it, with a sufficient API version. */
   private clusterId?: string;
   private readonly cutoffTimeoutMs: number;
   private isClosed = false;
@@ -190,7 +197,7 @@ export class Tidemark {
       ? grpc.credentials.createSsl(tls.authority, tls.key, tls.certificate, { checkServerIdentity: checkNodeIdentity })
       : grpc.credentials.createInsecure();
     this.nodes = endpoints.map((endpoint) => new KeyValue(endpoint, credentials, CHANNEL_OPTIONS));
-    this.clusterId = clusterId;
+    this.expectedClusterId = clusterId ?? "0";
     this.cutoffTimeoutMs = cutoffTimeoutMs;
   }
 
@@ -217,31 +224,31 @@ export class Tidemark {
     if (batch.purge?.name) {
       batch.purge.runId = generateId();
     }
-    if (batch.purge?.name && !batch.purge.seal) {
+    const run = { mayHoldName: false };
+    if (!batch.purge?.name || batch.purge.seal) {
+      return this.sendWrite(batch, deadline, run);
+    }
+    const sendStep = (options: Batch["purge"]) => this.sendWrite({ ...batch, purge: { ...batch.purge, ...options } }, deadline, run);
+    try {
       // The name gets its cutoff first, so that the rerun after an unknown outcome cannot take a later one.
-      const earlier = await this.sendWrite({ ...batch, purge: { ...batch.purge, claimsOnly: true } }, deadline).catch((error: TidemarkError) => {
+      const earlier = await sendStep({ claimsOnly: true }).catch((error: TidemarkError) => {
         const message = `the purge removed nothing, because the claim of its name is not confirmed: ${error.message}`;
         throw error.code === "OUTCOME_UNKNOWN" ? new TidemarkError("UNAVAILABLE", message) : error;
       });
-      if (earlier.commitTimestamp !== "0") {
-        return earlier;
-      }
+      run.mayHoldName = true;
+      return earlier.commitTimestamp !== "0" ? earlier : await sendStep({ keepsClaim: true });
+    } catch (error) {
       // A node cannot tell whether its refusal arrives, so the claim lasts until the client releases it.
-      return this.sendWrite({ ...batch, purge: { ...batch.purge, keepsClaim: true } }, deadline, true).catch(async (error: TidemarkError) => {
-        if (RELEASING_CODES.has(error.code)) {
-          const release = { ...batch, purge: { ...batch.purge, claimsOnly: true, releasesClaim: true } };
-          await this.sendWrite(release, deadline).catch(() => Promise.reject(makeInterruptionError(error)));
-        }
-        throw error;
-      });
+      if (run.mayHoldName && error instanceof TidemarkError && RELEASING_CODES.has(error.code)) {
+        await sendStep({ claimsOnly: true, releasesClaim: true }).catch(() => Promise.reject(makeInterruptionError(error)));
+      }
+      throw error;
     }
-    return this.sendWrite(batch, deadline);
   }
 
   /** A refused call has changed nothing, so a purge that may have claimed its name fails as UNAVAILABLE instead. */
-  private async sendWrite(batch: Batch, deadline: number, hasClaim = false): Promise<WriteResponse__Output> {
-    let mayHoldName = hasClaim;
-    const observeFailure = ({ code }: TidemarkError) => void (mayHoldName ||= Boolean(batch.purge?.name) && code !== "OVERLOADED");
+  private async sendWrite(batch: Batch, deadline: number, run: { mayHoldName: boolean }): Promise<WriteResponse__Output> {
+    const observeFailure = ({ code }: TidemarkError) => void (run.mayHoldName ||= Boolean(batch.purge?.name) && CLAIMING_CODES.has(code));
     let requiredIdTimestamp: string | undefined;
     for (let needsFence = true; ; ) {
       if (needsFence && batch.rangeDeletes?.length && batch.purge?.seal) {
@@ -254,7 +261,7 @@ export class Tidemark {
       try {
         return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline, observeFailure);
       } catch (error) {
-        if (error instanceof TidemarkError && (error.code === "OVERLOADED" ? mayHoldName : error.code === "PERMISSION_DENIED" && hasClaim)) {
+        if (error instanceof TidemarkError && run.mayHoldName && ["OVERLOADED", "PERMISSION_DENIED"].includes(error.code)) {
           throw makeInterruptionError(error);
         }
         if (!(error instanceof TidemarkError) || Date.now() >= deadline) {
@@ -382,8 +389,13 @@ export class Tidemark {
 
   private async fetchClusterId(node: KeyValueClient, timeoutMs: number): Promise<string> {
     const request = { span: { start: Buffer.of(0), end: Buffer.of(0, 0) } };
-    const anyCluster = "0";
-    return (await this.callNode<GetRoutesResponse__Output>(node, anyCluster, timeoutMs, (node, ...rest) => node.getRoutes(request, ...rest))).clusterId;
+    const attempt: Attempt<GetRoutesResponse__Output> = (node, ...rest) => node.getRoutes(request, ...rest);
+    const { apiVersion, clusterId, nodeId } = await this.callNode(node, this.expectedClusterId, timeoutMs, attempt);
+    if (apiVersion < API_VERSION) {
+      const message = `node ${nodeId} has API version ${apiVersion}, expected at least ${API_VERSION}; upgrade the nodes before the clients`;
+      throw new TidemarkError("INVALID_ARGUMENT", message);
+    }
+    return clusterId;
   }
 
   /** Makes one attempt, which a node of another cluster refuses. Every call goes through it. */

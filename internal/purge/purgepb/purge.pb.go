@@ -26,17 +26,20 @@ const (
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 hash of the write's spans, mutations without their values, and precondition.
-	// In format version 1 it includes the values.
+	// In format version 1 it included the values. Empty once such a hash has been removed, and no write then matches.
 	Fingerprint []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Cutoff      uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// The only ID under which a write with the name can still commit. Unset if the name was released.
 	Id *tidemarkpb.RequestId `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// That of the first run's PurgeOptions.
 	CutoffArgument string `protobuf:"bytes,4,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
-	// Set if id has taken over from an interrupted run, whose cutoff a refusal of id must keep.
-	IsInherited bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
-	// The run_id of the request that stored the claim, or else its client ID. Zero in the claims of older releases.
-	ClientId      uint64 `protobuf:"fixed64,6,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The run that id belongs to. Zero in the claims of format versions 1 to 3.
+	RunId uint64 `protobuf:"fixed64,6,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The runs that have claimed the name, and have not released it. Zero stands for runs that are not listed.
+	// Empty in the claims of format versions 1 to 5.
+	RunIds []uint64 `protobuf:"fixed64,7,rep,packed,name=run_ids,json=runIds,proto3" json:"run_ids,omitempty"`
+	// The run whose cutoff the others adopt. Zero if the write takes its cutoff from its commit timestamp.
+	CutoffRunId   uint64 `protobuf:"fixed64,8,opt,name=cutoff_run_id,json=cutoffRunId,proto3" json:"cutoff_run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,16 +102,23 @@ func (x *Claim) GetCutoffArgument() string {
 	return ""
 }
 
-func (x *Claim) GetIsInherited() bool {
+func (x *Claim) GetRunId() uint64 {
 	if x != nil {
-		return x.IsInherited
+		return x.RunId
 	}
-	return false
+	return 0
 }
 
-func (x *Claim) GetClientId() uint64 {
+func (x *Claim) GetRunIds() []uint64 {
 	if x != nil {
-		return x.ClientId
+		return x.RunIds
+	}
+	return nil
+}
+
+func (x *Claim) GetCutoffRunId() uint64 {
+	if x != nil {
+		return x.CutoffRunId
 	}
 	return 0
 }
@@ -329,14 +339,15 @@ var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xd2\x01\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xec\x01\n" +
 	"\x05Claim\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12&\n" +
 	"\x02id\x18\x03 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
-	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12!\n" +
-	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x12\x1b\n" +
-	"\tclient_id\x18\x06 \x01(\x06R\bclientId\"\x8d\x01\n" +
+	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12\x15\n" +
+	"\x06run_id\x18\x06 \x01(\x06R\x05runId\x12\x17\n" +
+	"\arun_ids\x18\a \x03(\x06R\x06runIds\x12\"\n" +
+	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunIdJ\x04\b\x05\x10\x06\"\x8d\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +

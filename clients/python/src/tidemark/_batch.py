@@ -35,7 +35,7 @@ class Batch:
         return self
 
     def set_purge_name(self, name: str) -> Self:
-        """Name the range deletes. A later write with the name returns the first result for as long as its receipt is kept."""
+        """Name the range deletes and point deletes. A later write with the name returns the first result while its receipt is kept."""
         self._request.purge.name = check_text("name", name)
         return self
 

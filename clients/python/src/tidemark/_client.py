@@ -163,14 +163,14 @@ class Client:
                     return WriteResult(result.commit_timestamp, result.cutoff or None, result.purge_id or None, result.already_run)
         except TidemarkError as failure:
             error = failure
+            may_hold_name = claimed_cutoff is not None or (bool(request.purge.name) and retry.may_have_claimed)
             if retry.may_have_applied and not request.purge.claims_only:
                 error = OutcomeUnknownError(f"the write may have been applied: {failure}")
-            elif request.purge.claims_only and isinstance(failure, OutcomeUnknownError):
+            elif request.purge.claims_only and (retry.may_have_applied or isinstance(failure, OutcomeUnknownError)):
                 error = UnavailableError(f"the purge removed nothing, because the claim of its name is not confirmed: {failure}")
-            elif (
-                (claimed_cutoff is not None and isinstance(failure, (OverloadedError, PermissionDeniedError)))
-                or (request.purge.name and isinstance(failure, OverloadedError) and not retry.has_only_overloads)
-                or (claimed_cutoff is not None and isinstance(failure, _RELEASING_ERRORS) and not self._release_claim(request, retry))
+            elif may_hold_name and (
+                isinstance(failure, (OverloadedError, PermissionDeniedError))
+                or (isinstance(failure, _RELEASING_ERRORS) and not request.purge.seal and not self._release_claim(request, retry))
             ):  # A refused call has changed nothing.
                 message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff"
                 error = UnavailableError(f"{message}: {failure}")
@@ -178,7 +178,7 @@ class Client:
             raise error from None
 
     def _release_claim(self, request: kv_pb2.WriteRequest, retry: Retry) -> bool:
-        """Return whether the name is as before the run, whose write with keeps_claim was refused."""
+        """Return whether the name is as before the run, which was refused."""
         request.purge.claims_only = request.purge.releases_claim = True
         with self._sequencer.assign_id(request), suppress(AttemptError, TidemarkError):
             self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)

@@ -22,6 +22,7 @@ from tidemark.proto import kv_pb2, purges_pb2
 
 Response = TypeVar("Response", bound=Message)
 
+API_VERSION = 1
 # The timeout of an attempt starts here, so that a paused node is left soon, and doubles for each attempt that has reached it.
 _ATTEMPT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1 << 20
@@ -46,6 +47,15 @@ _open_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 def _get_timestamp_limit() -> int:
     """Return the timestamp above which the nodes ignore an after_timestamp. They accept a client whose clock is 10 minutes behind."""
     return time.time_ns() + 20 * 60 * 10**9
+
+
+def _check_api_version(routes: kv_pb2.GetRoutesResponse) -> None:
+    """Refuse a node that would ignore fields of this client's requests."""
+    if routes.api_version < API_VERSION:
+        raise InvalidArgumentError(
+            f"node {routes.node_id} has API version {routes.api_version}, expected at least {API_VERSION}; "
+            "upgrade the nodes before the clients"
+        )
 
 
 def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptError:
@@ -96,7 +106,7 @@ class Connection:
             raise ClosedError(f"the client belongs to process {self._process_id} and cannot be used after a fork")
 
     def find_cluster(self, retry: Retry) -> None:
-        """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters."""
+        """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters, or if one is too old."""
         addresses_by_cluster: dict[int, str] = {}
         timeout = _CLUSTER_CHECK_SECONDS
         while True:
@@ -107,7 +117,9 @@ class Connection:
             results = self._call_concurrently("KeyValue/GetRoutes", _PROBE_REQUEST, min(timeout, retry.get_remaining_seconds()), 0)
             for index, result in results:
                 if isinstance(result, bytes):
-                    addresses_by_cluster[kv_pb2.GetRoutesResponse.FromString(result).cluster_id] = self._addresses[index]
+                    routes = kv_pb2.GetRoutesResponse.FromString(result)
+                    _check_api_version(routes)
+                    addresses_by_cluster[routes.cluster_id] = self._addresses[index]
                     self._preferred_index = index
                 elif not failure.is_final:
                     failure = result

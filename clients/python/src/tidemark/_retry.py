@@ -52,7 +52,8 @@ class Retry:
     def __init__(self, timeout: float) -> None:
         self.may_have_applied = False
         self.has_retryable_failure = False
-        self.has_only_overloads = True
+        # Set after a failure that can follow the claim of a purge's name.
+        self.may_have_claimed = False
         self._deadline = time.monotonic() + timeout
         self._backoff = _MIN_BACKOFF_SECONDS
 
@@ -67,7 +68,7 @@ class Retry:
             # The cluster records these results under the request ID, so they hold for every attempt.
             self.may_have_applied = False
         self.has_retryable_failure |= not failure.is_final
-        self.has_only_overloads &= failure.code == kv_pb2.ERROR_CODE_OVERLOADED
+        self.may_have_claimed |= not failure.is_final and failure.code != kv_pb2.ERROR_CODE_OVERLOADED
         delay = random.uniform(self._backoff / 2, self._backoff)
         if failure.is_final or self.get_remaining_seconds() <= 2 * delay:
             raise failure.to_public_error() from None
