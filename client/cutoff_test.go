@@ -41,14 +41,18 @@ func TestCutoffTimeoutIsNotRetried(t *testing.T) {
 	})
 }
 
+// Loaded rows can have any origin after the start of 1971, so a cutoff that is raised further would remove younger rows.
 func TestRetentionMayReachBefore2020(t *testing.T) {
-	cluster := startScriptedCluster(t, acknowledgeWrite)
-	var batch Batch
-	batch.DeleteRange(NewPrefixSpan([]byte("t/")))
-	batch.SetCutoff(NewTimestamp(time.Date(2017, 1, 1, 0, 0, 0, 0, time.UTC)))
-	_, err := cluster.dial(t, Options{}).Write(t.Context(), &batch)
-	require.NoError(t, err)
-	require.EqualValues(t, hlc.MinValidTimestamp, cluster.waitForWrites(t, 1)[0].Cutoff)
+	recent, early := time.Date(2017, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(1970, 6, 1, 0, 0, 0, 0, time.UTC)
+	for cutoff, expected := range map[time.Time]Timestamp{recent: hlc.FromTime(recent), early: hlc.MinOrigin} {
+		cluster := startScriptedCluster(t, acknowledgeWrite)
+		var batch Batch
+		batch.DeleteRange(NewPrefixSpan([]byte("t/")))
+		batch.SetCutoff(NewTimestamp(cutoff))
+		_, err := cluster.dial(t, Options{}).Write(t.Context(), &batch)
+		require.NoError(t, err)
+		require.EqualValues(t, expected, cluster.waitForWrites(t, 1)[0].Cutoff)
+	}
 }
 
 func TestRetentionMustBePositive(t *testing.T) {

@@ -15,7 +15,7 @@ type Timestamp = hlc.Timestamp
 
 // NewTimestamp converts a wall time. A time before 1970, such as the zero time.Time, gives a
 // timestamp that calls refuse; it never gives zero, which would select the default cutoff. Any
-// other time before 2020 gives the start of 2020, which is below every row's timestamp.
+// other time before 1971 gives the start of 1971, which is below every row's timestamp.
 func NewTimestamp(wallTime time.Time) Timestamp {
 	switch seconds := wallTime.Unix(); {
 	case seconds <= 0:
@@ -23,7 +23,7 @@ func NewTimestamp(wallTime time.Time) Timestamp {
 	case seconds >= int64(hlc.MaxTimestamp/1e9):
 		return hlc.MaxTimestamp
 	default:
-		return max(Timestamp(seconds)*1e9+Timestamp(wallTime.Nanosecond()), hlc.MinValidTimestamp)
+		return max(Timestamp(seconds)*1e9+Timestamp(wallTime.Nanosecond()), hlc.MinOrigin)
 	}
 }
 

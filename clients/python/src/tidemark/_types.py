@@ -15,8 +15,8 @@ from tidemark.proto import kv_pb2
 Key: TypeAlias = bytes | tuple[tuples.Element, ...]
 
 _Value = TypeVar("_Value")
-# The start of 2020.
-_MIN_TIMESTAMP = 1_577_836_800 * 10**9
+# The start of 1971.
+_MIN_TIMESTAMP = 31_536_000 * 10**9
 
 
 def check_type(parameter: str, value: object, expected: type[_Value]) -> _Value:
@@ -56,7 +56,7 @@ def encode_key(parameter: str, key: Key) -> bytes:
 
 
 def encode_timestamp(parameter: str, value: int | datetime) -> int:
-    """Return Unix nanoseconds, never zero. A datetime between 1970 and 2020 gives the start of 2020, which is below every row's."""
+    """Return Unix nanoseconds, never zero. A datetime in 1970 gives the start of 1971, which is below every row's."""
     if isinstance(value, datetime):
         if value.utcoffset() is None:
             raise InvalidArgumentError(f"{parameter} is {value}, expected a datetime with a time zone")
