@@ -14,13 +14,17 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
-// reserveGoldenCluster excludes concurrent runs, which would share ports and witnesses, until the test ends. It removes
-// the witnesses of an interrupted run, which would prove that the unpacked nodes have lost data.
 func reserveGoldenCluster(t *testing.T, directory string) {
+	reserveArchive(t, "golden-cluster", directory)
+}
+
+// reserveArchive excludes concurrent runs with lockName, which would share ports or witnesses, until the test ends.
+// It removes the witnesses of an interrupted run, which would prove that the unpacked nodes have lost data.
+func reserveArchive(t *testing.T, lockName, directory string) {
 	var lock net.Listener
 	require.Eventually(t, func() bool {
 		var err error
-		lock, err = net.Listen("unix", "@tidemark-golden-cluster")
+		lock, err = net.Listen("unix", "@tidemark-"+lockName)
 		return err == nil
 	}, 10*time.Minute, 50*time.Millisecond)
 	t.Cleanup(func() { require.NoError(t, lock.Close()) })
