@@ -156,7 +156,7 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 		for _, listed := range response.Purges {
 			if !service.hideKeys(ctx, listed) {
 				listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
-				listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).RangeDeletes
+				listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).GetRangeDeletes()
 			}
 		}
 	}
