@@ -25,6 +25,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Seals](seals.md)
 - [Fences against delayed changes](fences.md)
+- [Required fences and claims](required-fences-and-claims.md)
+- [Receipts of point deletes](receipts-of-point-deletes.md)
 
 ## Replication and elections
 
@@ -156,7 +158,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](bug-python-isolated-endpoints.md) | open |
-| [The Python client reports a named purge as refused although its name keeps the cutoff](bug-python-refusal-keeps-claim.md) | open |
+| [The Python client reports a named purge as refused although its name keeps the cutoff](bug-python-refusal-keeps-claim.md) | fixed |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](bug-split-blocks-full-follower.md) | open |
@@ -199,15 +201,15 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
 | [An import's undo gave a finished import's rows new timestamps](bug-undo-renews-finished-rows.md) | partly fixed |
-| [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
+| [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | unfixable |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
 | [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
 | [One dead node and two reboots stop a shard, although four nodes run](bug-known-two-reboots.md) | unfixable |
-| [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | unfixable |
-| [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | unfixable |
+| [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | fixed |
+| [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | fixed |
 | [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | unfixable |
 | [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | unfixable |
@@ -404,6 +406,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A Python call failed on a link with a round trip of over 4 s](bug-python-slow-link.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
 | [An overdue receipt named every node, although only one kept restarting](bug-receipt-blames-every-node.md) | fixed |
+| [A receipt said erased while a row that its batch had deleted by key was readable](bug-receipt-omits-point-deletes.md) | fixed |
+| [An old node ran a purge that its client had only claimed](bug-old-node-ignores-claim.md) | fixed |
+| [Concurrent runs that were all refused left their name claimed](bug-refused-runs-keep-name.md) | fixed |
+| [A named purge with a seal was reported as denied although it could hold its name](bug-denied-sealed-purge-keeps-name.md) | fixed |
 | [A receipt omitted the hold that delayed it](bug-receipt-omits-hold.md) | fixed |
 | [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](bug-recover-named-purge-not-repeated.md) | fixed |
 | [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](bug-recover-replica-diverges.md) | fixed |

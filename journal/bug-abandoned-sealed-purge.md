@@ -18,6 +18,6 @@ shards: one can be sealed late, after the other was unsealed and written.
 `TestChangeKeepsItsFenceUntilThatIsStale` and `test_change_of_seals_replaces_a_stale_fence`.
 
 **Cost.** One more round trip for each change of seals, and one more log entry on each shard of a purge; not measured.
-[Clients of earlier releases](bug-unfenced-sealed-purge.md) are protected only in part.
+[A request without a fence](bug-unfenced-sealed-purge.md) is refused.
 
 The second logging of the seal was later replaced by [an atomic commit](bug-known-partial-seal.md).

@@ -1,6 +1,6 @@
 # With an old client, a named purge with an unknown outcome loses its cutoff
 
-State: unfixable
+State: fixed
 
 **Found by:** a model tester of the fixes for named purges.
 
@@ -20,6 +20,6 @@ No node can therefore be right in both. The last row also covers a first run tha
 **Failed attempt:** Nodes kept the claim after a failed precondition. In the tester's reproduction, all 221 reruns after an unknown outcome then kept the newer row, but all 81 runs after a reported refusal
 succeeded with the old cutoff, and left a row that they had to remove. That turns a fault into a wrong answer in plain use. Without the change, 268 of 275 and 0 of 53 were wrong; with the current client, none.
 
-Refusing every named purge without `claims_only` is safe, but stops all such jobs of 128b67c at the upgrade. The fix is in the [current clients](bug-overload-frees-unknown-name.md), and the upgrade steps say so.
+**Fix:** Nodes [refuse that form](required-fences-and-claims.md). The bug was first called unfixable, because the refusal stops the named purges of 128b67c until their client is upgraded.
 
-**Tests:** `TestLostRefusalOfAnOldClientKeepsTheCutoff` and `TestRefusedRerunAfterALostAbortOfAnOldClientKeepsTheCutoff` in `internal/simulation`, expected failures. They send the old client's form of request, and cover the first and the last row.
+**Tests:** `TestNamedWriteOutsideARunIsRefused` in `internal/simulation`. `TestLostRefusalKeepsTheCutoff` and `TestRefusedRerunAfterALostAbortKeepsTheCutoff` cover the first and the last row in the accepted form.

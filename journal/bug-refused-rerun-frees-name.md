@@ -22,4 +22,4 @@ One exception stays, as every release has documented it: a seal or a preconditio
 `TestRefusedRerunWithASealKeepsTheName` in `internal/simulation`; `TestRequestsOfANamedPurgeShareARunIDThatItsRerunLacks`; and on real processes `test_refused_rerun_by_the_same_client_keeps_the_cutoff` for Python
 and "a refused run frees only a name that it has claimed itself" for Node.js. The tester's reproduction now keeps the newer row.
 
-**Cost:** One more field in the API, which the log entry of a named purge carries and its application ignores. [The client of 128b67c](bug-old-client-loses-cutoff.md) sends neither field, and keeps the flaw.
+**Cost:** One more field in the API, which the log entry of a named purge carries and its application ignores. [The client of 128b67c](bug-old-client-loses-cutoff.md) sends neither field, and is refused.

@@ -7,9 +7,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
-| A node of `128b67c` ignores `claims_only` and `releases_claim` from a new client, and runs a purge that is reported as refused. | `purge/named.go` |
-| Concurrent runs of one name that are all refused, or a run that repeats its claim under a new request ID, leave the name claimed. | `purge/named.go` |
-| A named purge with a seal is reported as denied although an earlier attempt has claimed its name. | `/client/` |
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
 | After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
 
@@ -64,7 +61,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Gap | Where |
 |---|---|
-| The auditor sends no fences. | `/audit/` |
 | The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
 | The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
 | No recovery ran with wrong clocks. | `/audit/` |
