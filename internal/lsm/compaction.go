@@ -151,6 +151,9 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	if inputs == nil {
 		inputs = current.selectExcessRuns(options)
 	}
+	if index := slices.IndexFunc(current.tables, liveTable.lacksID); inputs == nil && index >= 0 && !options.IsDiskFull {
+		inputs = current.tables[index : index+1]
+	}
 	return limitMergeInputs(inputs, fanIn), float64(len(current.tables))
 }
 

@@ -313,5 +313,11 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 		expectedDeleteThreshold = 3
 	}
 	require.Equal(t, expectedDeleteThreshold, right.peekView().deleteThreshold)
+	require.Equal(t, filepath.Base(golden) == "format-1", left.HasTableWithoutID())
+	for compaction := left.PlanCompaction(PlanOptions{}); compaction != nil; compaction = left.PlanCompaction(PlanOptions{}) {
+		require.NoError(t, compaction.Run())
+	}
+	require.False(t, left.HasTableWithoutID())
+	left.requireValues(10, expected...)
 	require.NoError(t, engine.Close())
 }

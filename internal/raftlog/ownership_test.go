@@ -7,11 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // installUnownedSegment returns a function that opens a log of format version 1 as the given node.
@@ -45,19 +43,6 @@ func TestUpgradeRefusesASegmentOfAnotherNode(t *testing.T) {
 	_, openLog := installUnownedSegment(t)
 	require.ErrorContains(t, openLog(8, false), "it holds a replica of node 7, expected node 8")
 	require.NoError(t, openLog(7, false), "the refusal has changed the log")
-}
-
-// No byte of the segment depends on its cluster, so node 7 of two clusters cannot tell whose it is.
-func TestUpgradeAcceptsASegmentInOneClusterOnly(t *testing.T) {
-	acceptedCount := 0
-	for _, clusterID := range []identity.ClusterID{7, 8} {
-		harness, _ := installUnownedSegment(t)
-		if harness.openAs(identity.Ownership{Owner: identity.Owner{ClusterID: clusterID, NodeID: 7}}) == nil {
-			acceptedCount++
-		}
-	}
-	require.Positive(t, acceptedCount)
-	assert.Equal(knownbug.ExpectFailure(t, "known-foreign-file"), 1, acceptedCount)
 }
 
 func TestWitnessOfAnotherBootIsEmpty(t *testing.T) {

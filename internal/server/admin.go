@@ -28,7 +28,6 @@ const (
 var (
 	nodeStatusMethod = rpc.NewMethod[pb.GetNodeStatusRequest, pb.NodeStatus](64)
 	recoverMethod    = rpc.NewMethod[pb.RecoverRequest, pb.RecoverResponse](65)
-	digestMethod     = rpc.NewMethod[pb.ShardVerification, pb.ReplicaDigest](66)
 )
 
 // registerPeerMethods answers the calls of the peers' admin services.
@@ -51,7 +50,6 @@ func (server *Server) registerPeerMethods() {
 		}
 		respond(&pb.RecoverResponse{})
 	})
-	digestMethod.Handle(endpoint, server.handleDigest)
 }
 
 type adminService struct {
@@ -249,6 +247,9 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 		}
 	}
 	if server.authorizer != nil && !server.node.Access.IsConfirmed() {
+		status.IsReady = false
+	}
+	if server.node.Store.IsComparingAdoptedFiles() {
 		status.IsReady = false
 	}
 	if len(status.Replicas) > 0 && !server.clock.HasReference() {

@@ -2,9 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,23 +9,13 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
-	// digestPageBytes bounds the work that one request causes, and so what continues after a call is cancelled.
-	digestPageBytes = 16 << 20
-	// verifiedPageBytes bounds what one request reads of each table, deleted versions included.
-	verifiedPageBytes = 2 * digestPageBytes
-	// digestTimeout covers the wait for a worker and the read of one page.
-	digestTimeout = 2 * time.Minute
 	// verifyRetryPeriod is how long a route may be stale, as it is during a split or a move.
 	verifyRetryPeriod = 5 * time.Second
 	// verifyStartupPeriod is how long a call retries other failures, such as those of a node that has
@@ -134,7 +121,8 @@ func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, vi
 func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span keyspan.Span, retryDeadline time.Time) error {
 	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp}
 	digests, err := callOnLoop(ctx, job.server, func(done func([]*pb.ReplicaDigest, *pb.Error)) {
-		job.server.collectDigests(ctx, route.Shard, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
+		voters := placement.GetVoters(route.Shard)
+		job.server.node.Store.CollectDigests(ctx, voters, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
 	})
 	if err != nil {
 		return err
@@ -157,104 +145,4 @@ func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span 
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
 	return job.stream.Send(&pb.ShardVerification{ShardId: result.ShardId, Span: result.Span, ReadTimestamp: result.ReadTimestamp, Replicas: digests})
-}
-
-// collectDigests asks every voter. It runs on the loop.
-func (server *Server) collectDigests(ctx context.Context, descriptor *pb.ShardDescriptor, request *pb.ShardVerification,
-	done func([]*pb.ReplicaDigest)) {
-	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica *pb.ReplicaDescriptor) bool { return !replica.IsVoter() })
-	digests, remainingCount := make([]*pb.ReplicaDigest, len(voters)), len(voters)
-	for index, voter := range voters {
-		// Watching the node fails the call as soon as it stops answering heartbeats.
-		nodeID := voter.GetNode()
-		server.node.Liveness.Watch(nodeID)
-		requestPage := func(page *pb.ShardVerification, done func(*pb.ReplicaDigest, error)) {
-			digestMethod.Call(server.node.Endpoint, nodeID, page, digestTimeout, done)
-		}
-		sumDigestPages(ctx, request, shard.Digest{}, requestPage, func(digest *pb.ReplicaDigest, err error) {
-			server.node.Liveness.Unwatch(nodeID)
-			if err != nil {
-				digest = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
-			}
-			server.getRoutes(descriptor.GetShardID() == identity.DirectoryShardID).UpdateAll(digest.Error.GetRoutes())
-			digest.NodeId, digests[index] = uint32(nodeID), digest
-			if remainingCount--; remainingCount == 0 {
-				done(digests)
-			}
-		})
-	}
-}
-
-// sumDigestPages adds one replica's pages to sum. It requests no page after ctx has ended.
-func sumDigestPages(ctx context.Context, request *pb.ShardVerification, sum shard.Digest,
-	requestPage func(*pb.ShardVerification, func(*pb.ReplicaDigest, error)), done func(*pb.ReplicaDigest, error)) {
-	requestPage(request, func(page *pb.ReplicaDigest, err error) {
-		if err = errors.Join(err, ctx.Err()); err != nil || page.Error != nil {
-			done(page, err)
-			return
-		}
-		sum.Hash += binary.BigEndian.Uint64(page.Hash)
-		sum.RowCount += page.RowCount
-		sum.ByteCount += page.ByteCount
-		if len(page.ResumeKey) == 0 {
-			done(encodeDigest(sum, nil), nil)
-			return
-		}
-		remainingSpan := pb.NewSpan(keyspan.Span{Start: page.ResumeKey, End: request.Span.End})
-		next := &pb.ShardVerification{ShardId: request.ShardId, Span: remainingSpan, ReadTimestamp: request.ReadTimestamp}
-		sumDigestPages(ctx, next, sum, requestPage, done)
-	})
-}
-
-func encodeDigest(digest shard.Digest, resumeKey []byte) *pb.ReplicaDigest {
-	hash := binary.BigEndian.AppendUint64(nil, digest.Hash)
-	return &pb.ReplicaDigest{Hash: hash, RowCount: digest.RowCount, ByteCount: digest.ByteCount, ResumeKey: resumeKey}
-}
-
-// verifyPage is ComputeDigestPage, which may read only the caches, and a check of the files of view that hold that page.
-func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readTimestamp hlc.Timestamp,
-	hasPeers bool) (digest shard.Digest, resumeKey []byte, err error) {
-	if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); err != nil {
-		return digest, nil, err
-	}
-	if resumeKey != nil {
-		span.End = resumeKey
-	}
-	switch span.End, err = view.VerifyBlocks(span, verifiedPageBytes); {
-	case err != nil:
-	case span.End != nil: // The page has skipped many deleted versions.
-		if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); resumeKey == nil {
-			resumeKey = span.End
-		}
-		return digest, resumeKey, err
-	case resumeKey == nil:
-		err = view.VerifyPaths()
-	}
-	if err != nil && !hasPeers { // The open files and the caches are the only copy, so the replica must keep running.
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v; export the rows before the node stops", err)
-	}
-	return digest, resumeKey, err
-}
-
-func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
-	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
-	server.node.Store.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
-		if failure != nil {
-			respond(&pb.ReplicaDigest{Error: failure})
-			return
-		}
-		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(server.identity.Load().NodeID)
-		server.executor.Submit(env.TaskInspect, func() {
-			defer view.Release()
-			digest, resumeKey, err := verifyPage(machine, view, span, readTimestamp, hasPeers)
-			response := encodeDigest(digest, resumeKey)
-			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
-				response = &pb.ReplicaDigest{Error: failure}
-			} else if err != nil {
-				server.loop.Post(func() { server.node.Store.ReportStorageError(machine, err) })
-				response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
-			}
-			server.loop.Post(func() { respond(response) })
-		})
-	})
 }

@@ -148,7 +148,7 @@ func TestReplacedVolumeBesideOneOfTheFirstReleaseRequiresNoOwner(t *testing.T) {
 	options.IsInitialized = true
 	node.removeAndSave(t, append(node.listVolume("log"), options.listOwnerPaths()[0])...)
 	node.writeFile(t, options.listOwnerPaths()[1], nil)
-	ownership, _, err := options.checkStorageDirectories()
+	ownership, _, _, err := options.checkStorageDirectories()
 	require.NoError(t, err)
 	require.False(t, ownership.IsRequired)
 }

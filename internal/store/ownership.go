@@ -40,31 +40,31 @@ func isStorageFile(name string) bool {
 
 // checkStorageDirectories refuses a directory of another node, and an empty one in place of the node's own. It changes nothing.
 // unmarkedPaths are the owner files that are missing or empty.
-func (options *Options) checkStorageDirectories() (ownership identity.Ownership, unmarkedPaths []string, _ error) {
+func (options *Options) checkStorageDirectories() (ownership identity.Ownership, unmarkedPaths []string, hasData bool, _ error) {
 	paths := options.listOwnerPaths()
 	var hasOwnedData, hasUnownedData bool
 	for _, path := range paths {
 		directory, expectedName := filepath.Dir(path), filepath.Base(path)
 		names, err := options.FS.List(directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return ownership, nil, err
+			return ownership, nil, false, err
 		}
 		for _, name := range names {
 			if strings.HasPrefix(name, ownerFilePrefix) && name != expectedName {
-				return ownership, nil, fmt.Errorf("directory %s belongs to another node: it has %s, expected %s", directory, name, expectedName)
+				return ownership, nil, false, fmt.Errorf("directory %s belongs to another node: it has %s, expected %s", directory, name, expectedName)
 			}
 		}
 		var size int64
-		switch hasData := slices.ContainsFunc(names, isStorageFile); {
+		switch hasFiles := slices.ContainsFunc(names, isStorageFile); {
 		case slices.Contains(names, expectedName):
-			hasOwnedData = hasOwnedData || hasData
+			hasOwnedData = hasOwnedData || hasFiles
 			if size, err = getFileSize(options.FS, path); err != nil {
-				return ownership, nil, err
+				return ownership, nil, false, err
 			}
-		case hasData: // Release 0.1.0 wrote no owner file.
+		case hasFiles: // Release 0.1.0 wrote no owner file.
 			hasUnownedData = true
 		case options.IsInitialized:
-			return ownership, nil, fmt.Errorf("%w: directory %s has none of this node's files. Mount its volume and start again. "+
+			return ownership, nil, false, fmt.Errorf("%w: directory %s has none of this node's files. Mount its volume and start again. "+
 				"If the volume is lost for good, create the empty file %s, and the node fetches its data from its peers",
 				ErrMissingVolume, directory, path)
 		}
@@ -74,7 +74,8 @@ func (options *Options) checkStorageDirectories() (ownership identity.Ownership,
 	}
 	// Beside an owned directory, the files in one without an owner file must prove their owner themselves.
 	isRequired := len(unmarkedPaths) < len(paths) || hasOwnedData && hasUnownedData
-	return identity.Ownership{Owner: identity.Owner{ClusterID: options.ClusterID, NodeID: options.NodeID}, IsRequired: isRequired}, unmarkedPaths, nil
+	ownership = identity.Ownership{Owner: identity.Owner{ClusterID: options.ClusterID, NodeID: options.NodeID}, IsRequired: isRequired}
+	return ownership, unmarkedPaths, hasOwnedData || hasUnownedData, nil
 }
 
 func getFileSize(fileSystem env.FS, path string) (int64, error) {
@@ -86,8 +87,8 @@ func getFileSize(fileSystem env.FS, path string) (int64, error) {
 	return size, errors.Join(err, file.Close())
 }
 
-// writeOwnerFiles runs once the manifest and the log durably name their owner.
-func writeOwnerFiles(fileSystem env.FS, paths []string) error {
+// writeMarkerFiles durably creates files that are not empty.
+func writeMarkerFiles(fileSystem env.FS, paths []string) error {
 	for _, path := range paths {
 		file, err := fileSystem.Create(path)
 		if err != nil {

@@ -22,6 +22,10 @@ func (store *Store) Serve(request *pb.Request, respond Responder) {
 		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)})
 		return
 	}
+	if failure := store.adoption.checkShard(local); failure != nil {
+		respond(&pb.Response{Error: failure})
+		return
+	}
 	local.load.recordRequest(key, request)
 	store.serveOnShard(local.id, local, request, respond)
 }

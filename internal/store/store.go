@@ -97,7 +97,9 @@ type Store struct {
 	skippedSplits []skippedSplit
 	maintenance   maintenanceState
 	timestamps    timestampState
-	hasFailed     bool
+	// adoption is nil unless the replicas wait for a comparison with their peers.
+	adoption  *adoptionCheck
+	hasFailed bool
 }
 
 // localShard is a span that this node has reserved for a shard.
@@ -138,7 +140,7 @@ func Open(options Options) (*Store, error) {
 		shardsByID: make(map[identity.ShardID]*localShard),
 		incoming:   make(map[identity.ShardID]*incomingSnapshot),
 	}
-	ownership, unmarkedPaths, err := options.checkStorageDirectories()
+	ownership, unmarkedPaths, hasData, err := options.checkStorageDirectories()
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +162,11 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
 	}
-	if err := writeOwnerFiles(options.FS, unmarkedPaths); err != nil {
+	if err := store.openAdoptionCheck(options.IsInitialized && hasData && !ownership.IsRequired, recovered); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	// The manifest and the log now durably name their owner.
+	if err := writeMarkerFiles(options.FS, unmarkedPaths); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	store.volumes.isOwnerRequired.Store(true)
@@ -183,6 +189,8 @@ func Open(options Options) (*Store, error) {
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
 	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
+	digestMethod.Handle(options.Endpoint, store.handleDigest)
+	comparisonMethod.Handle(options.Endpoint, (&replicaComparer{store: store}).handleRequest)
 	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
 	options.Liveness.Subscribe(store.handlePeerEvent)
 	options.Loop.Post(store.startRecoveredReplicas)
@@ -278,6 +286,7 @@ func (store *Store) startRecoveredReplicas() {
 	for local := range store.listReplicas() {
 		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), 0)
 	}
+	store.adoption.pollShards()
 	store.runMaintenance()
 }
 

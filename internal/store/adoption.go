@@ -1,0 +1,199 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+const (
+	// adoptionFileName exists in the data directory while an adoptionCheck is unfinished.
+	adoptionFileName = "adopted-files"
+
+	adoptionPollInterval = 50 * time.Millisecond
+	// The delay between the comparisons of a shard doubles up to maxComparisonDelay.
+	maxComparisonDelay = 10 * time.Second
+	// comparisonTimeout covers the leader's queue. A later request joins the same comparison.
+	comparisonTimeout = 30 * time.Second
+)
+
+// adoptionCheck keeps clients from the replicas of a node that has adopted files without an owner, until their rows are
+// known to equal those of their peers. Nothing in such a file shows its cluster. See journal/bug-known-foreign-file.md.
+type adoptionCheck struct {
+	store *Store
+	// A replica serves clients once every voter has matched it: a voter with a foreign log may have replicated the end of that
+	// to all others. It sends snapshots once a majority has, because the remaining voters may need one to answer.
+	matchedByAll, matchedByMajority shardSet
+	attempts                        map[identity.ShardID]*comparisonAttempt
+}
+
+// shardSet holds data shards by their spans, so that it includes the parts of a later split.
+type shardSet struct {
+	spans        []keyspan.Span
+	hasDirectory bool
+}
+
+func (set *shardSet) addShard(descriptor *pb.ShardDescriptor) {
+	if descriptor.GetShardID() == identity.DirectoryShardID {
+		set.hasDirectory = true
+	} else {
+		set.spans = keyspan.Merge(append(set.spans, descriptor.GetKeySpan()))
+	}
+}
+
+func (set *shardSet) containsShard(local *localShard) bool {
+	if local.id == identity.DirectoryShardID {
+		return set.hasDirectory
+	}
+	return slices.ContainsFunc(set.spans, func(span keyspan.Span) bool { return span.ContainsSpan(local.span) })
+}
+
+type comparisonAttempt struct {
+	isRunning       bool
+	nextTime, delay time.Duration
+	// conflict is the last difference that was found, or nil.
+	conflict *pb.Error
+}
+
+// openAdoptionCheck starts or resumes the check. It runs before the owner files are written.
+func (store *Store) openAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Recovered) error {
+	options, path := &store.options, filepath.Join(store.options.DataDirectory, adoptionFileName)
+	hasUnownedTable := slices.ContainsFunc(recovered, func(found lsm.Recovered) bool { return found.Err == nil && found.Tree.HasTableWithoutID() })
+	_, err := getFileSize(options.FS, path)
+	switch {
+	case hasUnownedFiles || hasUnownedTable:
+		err = writeMarkerFiles(options.FS, []string{path})
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	store.adoption = &adoptionCheck{store: store, attempts: map[identity.ShardID]*comparisonAttempt{}}
+	options.Logger.Info("the node has adopted files of an earlier release, and compares its replicas with their peers before it serves them")
+	return nil
+}
+
+// checkShard returns an error unless clients may use local, which may be nil. A nil check permits all.
+func (check *adoptionCheck) checkShard(local *localShard) *pb.Error {
+	if check == nil {
+		return nil
+	}
+	for _, required := range []*localShard{check.store.shardsByID[identity.DirectoryShardID], local} {
+		if required == nil || check.isMatched(required) {
+			continue
+		}
+		if attempt := check.attempts[required.id]; attempt != nil && attempt.conflict != nil {
+			return pb.NewError(attempt.conflict.Code, "%s", attempt.conflict.Message)
+		}
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet compared shard %d with every voter after the upgrade",
+			check.store.options.NodeID, required.id)
+	}
+	return nil
+}
+
+// isMatched is also true for the only voter of a shard, which has nothing to compare with.
+func (check *adoptionCheck) isMatched(local *localShard) bool {
+	return check.matchedByAll.containsShard(local) ||
+		local.replica != nil && !local.replica.GetState().Descriptor.HasOtherVoter(check.store.options.NodeID)
+}
+
+// permitsSnapshot reports whether local may replace the replica of a peer. A nil check permits all.
+func (check *adoptionCheck) permitsSnapshot(local *localShard) bool {
+	return check == nil || check.isMatched(local) || check.matchedByMajority.containsShard(local)
+}
+
+// IsComparingAdoptedFiles reports whether the node refuses clients until it has compared its replicas with their peers.
+func (store *Store) IsComparingAdoptedFiles() bool { return store.adoption != nil }
+
+// pollShards requests the comparisons that are due, and repeats until every replica has passed. A nil check does nothing.
+func (check *adoptionCheck) pollShards() {
+	if check == nil {
+		return
+	}
+	options, isComplete := &check.store.options, true
+	for local := range check.store.listShards() {
+		if !check.isMatched(local) {
+			isComplete = false
+			check.requestComparison(local.id)
+		}
+	}
+	if !isComplete {
+		options.Loop.Schedule(adoptionPollInterval, check.pollShards)
+		return
+	}
+	check.store.adoption = nil
+	options.Logger.Info("the comparison of the adopted files is complete")
+	options.Executor.Submit(env.TaskBackground, func() {
+		err := errors.Join(options.FS.Remove(filepath.Join(options.DataDirectory, adoptionFileName)), options.FS.SyncDirectory(options.DataDirectory))
+		if err != nil {
+			options.Logger.Warn("the next start may repeat the comparison of the adopted files", "error", err)
+		}
+	})
+}
+
+func (check *adoptionCheck) requestComparison(id identity.ShardID) {
+	if check.attempts[id] == nil {
+		check.attempts[id] = &comparisonAttempt{delay: adoptionPollInterval / 2}
+	}
+	options, attempt, route := &check.store.options, check.attempts[id], check.store.GetRoute(id)
+	leader := identity.NodeID(route.GetLeaderNodeId())
+	if leader == 0 || attempt.isRunning || options.Loop.GetMonotonicTime() < attempt.nextTime {
+		return
+	}
+	attempt.isRunning = true
+	options.Liveness.Watch(leader)
+	request := &pb.ShardVerification{ShardId: uint64(id), Span: pb.NewSpan(route.Shard.GetKeySpan())}
+	comparisonMethod.Call(options.Endpoint, leader, request, comparisonTimeout, func(response *pb.ShardVerification, err error) {
+		options.Liveness.Unwatch(leader)
+		if err == nil {
+			check.evaluateHashes(route.Shard, attempt, response.Replicas)
+		}
+		attempt.isRunning, attempt.delay = false, min(2*attempt.delay, maxComparisonDelay)
+		attempt.nextTime = options.Loop.GetMonotonicTime() + attempt.delay
+	})
+}
+
+// evaluateHashes records how many voters have the hash of the local replica, unless a replica has another.
+func (check *adoptionCheck) evaluateHashes(descriptor *pb.ShardDescriptor, attempt *comparisonAttempt, digests []*pb.ReplicaDigest) {
+	options, hashes := &check.store.options, map[identity.NodeID][]byte{}
+	for _, digest := range digests {
+		hashes[identity.NodeID(digest.NodeId)] = digest.Hash
+	}
+	var differingNodes []uint32
+	for _, digest := range digests {
+		if !bytes.Equal(digest.Hash, hashes[options.NodeID]) {
+			differingNodes = append(differingNodes, digest.NodeId)
+		}
+	}
+	var voterCount, answerCount int
+	for _, member := range descriptor.Replicas {
+		if member.IsVoter() {
+			voterCount++
+			if hashes[member.GetNode()] != nil {
+				answerCount++
+			}
+		}
+	}
+	switch {
+	case hashes[options.NodeID] == nil:
+	case len(differingNodes) > 0:
+		attempt.conflict = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the rows of shard %d on node %d differ from those on nodes %v, so one of them was upgraded with a file of another cluster; "+
+				"see docs/upgrades.md", descriptor.Id, options.NodeID, differingNodes)
+		options.Logger.Error("the node serves no client of a shard", "error", attempt.conflict)
+	case answerCount == voterCount:
+		check.matchedByAll.addShard(descriptor)
+	case 2*answerCount > voterCount:
+		check.matchedByMajority.addShard(descriptor)
+	}
+}
