@@ -103,7 +103,6 @@ func (attempt *attempt) readEarlierReceipts() {
 // readReceipts raises one cutoff of each history by the purges in (after, through] whose tombstones the shard may lack.
 func (attempt *attempt) readReceipts(after, through hlc.Timestamp, selectCutoff func(*shard.KeyHistory) *hlc.Timestamp, next func()) {
 	options := &attempt.service.options
-	through = min(through, attempt.state.HighestTimestamp)
 	if !options.HasPredecessor {
 		through = min(through, attempt.threshold)
 	}
@@ -131,13 +130,19 @@ func (attempt *attempt) logRows() {
 	}
 	filter := rowFilter{request: attempt.request, state: attempt.state, expiredThrough: attempt.expiredThrough}
 	load, response, failure := filter.filterRows(attempt.histories)
-	if len(load.GetRows()) == 0 {
+	switch {
+	case len(load.GetRows()) > 0:
+		options.Replicas.ProposeLoad(attempt.shardID, load, func(result shard.Result) {
+			attempt.continueWith(result.Error, func() { attempt.finishRows(response, result) })
+		})
+	case failure == nil && options.HasPredecessor: // A purge above the filter timestamp may have removed a row through its receipt.
+		hull := shard.GetKeyHull(attempt.keys)
+		options.Replicas.ReadStateAfter(attempt.shardID, hull, attempt.state.HighestTimestamp, func(state *shard.State, failure *pb.Error) {
+			attempt.continueWith(failure, func() { attempt.finishRows(response, shard.Result{Timestamp: state.HighestTimestamp}) })
+		})
+	default:
 		attempt.done(response, failure)
-		return
 	}
-	options.Replicas.ProposeLoad(attempt.shardID, load, func(result shard.Result) {
-		attempt.continueWith(result.Error, func() { attempt.finishRows(response, result) })
-	})
 }
 
 // finishRows completes response, in which each logged row is LOADED, with another attempt for those that the shard has not stored.

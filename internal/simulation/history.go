@@ -14,6 +14,9 @@ type history struct {
 	writes      []*checker.Write
 	reads       []checker.Read
 	sealChanges []*checker.SealChange
+	loads       []*checker.Load
+	// purgeIDs are those of the acknowledged purges.
+	purgeIDs []string
 	// acknowledged are the successful writes, in order of their responses.
 	acknowledged []*checker.Write
 	// timestamps are the commit, cutoff and read timestamps that clients have seen.
@@ -37,6 +40,9 @@ func (history *history) export() checker.History {
 	}
 	for _, change := range history.sealChanges {
 		exported.SealChanges = append(exported.SealChanges, *change)
+	}
+	for _, load := range history.loads {
+		exported.Loads = append(exported.Loads, *load)
 	}
 	return exported
 }
@@ -118,6 +124,9 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		}
 		record.Cutoff = response.Write.Cutoff
 		history.acknowledged = append(history.acknowledged, record)
+		if response.Write.PurgeId != "" {
+			history.purgeIDs = append(history.purgeIDs, response.Write.PurgeId)
+		}
 		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
 	case record.StartTime < cluster.writeDuplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && !record.IsRefusedBySeal:
 		// A refusal covers one delivery of an attempt, and the network may have made a second.

@@ -65,14 +65,22 @@ func (cluster *cluster) checkReceipts() {
 // listErasedValues returns the values that those of purges remove whose receipts progress calls erased.
 func (history *history) listErasedValues(purges []*checker.Write, progress *purge.Progress) map[checker.ValueHash]bool {
 	isErased := map[checker.ValueHash]bool{}
+	var erasedPurges []*checker.Write
 	for _, purged := range purges {
 		receipt := &pb.Purge{CommitTimestamp: purged.Commit}
 		for _, span := range purged.RangeDeletes {
 			receipt.Spans = append(receipt.Spans, pb.NewSpan(keyspan.Span{Start: []byte(span.Start), End: []byte(span.End)}))
 		}
+		for _, mutation := range purged.Mutations {
+			if mutation.IsDelete {
+				receipt.Keys = append(receipt.Keys, []byte(mutation.Key))
+			}
+		}
+		slices.SortFunc(receipt.Keys, slices.Compare)
 		if progress.DescribeErasure(receipt); receipt.State != pb.PurgeState_PURGE_STATE_ERASED {
 			continue
 		}
+		erasedPurges = append(erasedPurges, purged)
 		for _, write := range history.acknowledged {
 			for _, mutation := range write.Mutations {
 				containsKey := func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey([]byte(mutation.Key)) }
@@ -82,6 +90,7 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *purg
 			}
 		}
 	}
+	history.applyLoadsToDeadValues(isErased, erasedPurges)
 	return isErased
 }
 
