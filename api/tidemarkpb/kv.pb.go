@@ -324,7 +324,7 @@ func (x *RequestId) GetUnboundClientId() uint64 {
 }
 
 // Fence keeps a delayed or abandoned change from undoing a later one. Get it from Purges.GetFence before the
-// first attempt of a change, and send it in every attempt. After STALE_FENCE, get a new one.
+// first attempt of a change, and send it in every attempt. After STALE_FENCE, get a new one. A change without one is refused.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -332,8 +332,6 @@ type Fence struct {
 	RequestHash uint32 `protobuf:"fixed32,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// The version of the roles that permitted the change, or zero if no role applies. The server overwrites it.
 	RolesSequence uint64 `protobuf:"fixed64,3,opt,name=roles_sequence,json=rolesSequence,proto3" json:"roles_sequence,omitempty"`
-	// Set if a node has fixed the token of a change of seals, because the caller sent none.
-	IsImplicit    bool `protobuf:"varint,4,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,13 +385,6 @@ func (x *Fence) GetRolesSequence() uint64 {
 		return x.RolesSequence
 	}
 	return 0
-}
-
-func (x *Fence) GetIsImplicit() bool {
-	if x != nil {
-		return x.IsImplicit
-	}
-	return false
 }
 
 // Mutation puts or deletes one key.
@@ -648,7 +639,7 @@ type WriteRequest struct {
 	// GetTimestamp, and discard an answer that arrives over 250 ms after the purge began.
 	Cutoff       uint64        `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	Precondition *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
-	// Optional details of the range deletes.
+	// Optional details of the deletes.
 	Purge *PurgeOptions `protobuf:"bytes,7,opt,name=purge,proto3" json:"purge,omitempty"`
 	// If not zero, the position in mutations, from 1, of the key whose shard decides a write without a
 	// precondition or range deletes. Reads on that shard do not wait for the write. A retry must repeat it.
@@ -824,10 +815,11 @@ func (x *SealChange) GetFence() uint64 {
 	return 0
 }
 
-// PurgeOptions describes the range deletes of one write.
+// PurgeOptions describes the deletes of one write.
 type PurgeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Makes the purge idempotent for as long as its receipt is kept.
+	// Makes the purge idempotent for as long as its receipt is kept. A write with point deletes needs no range deletes
+	// for it. The write must have run_id, and one of seal, claims_only and keeps_claim.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Permits a purge above the cluster's size and shard count limits. It needs the allow-large permission.
 	AllowLarge bool `protobuf:"varint,2,opt,name=allow_large,json=allowLarge,proto3" json:"allow_large,omitempty"`
@@ -844,18 +836,18 @@ type PurgeOptions struct {
 	// Atomically seals the spans and removes all of their rows, so that they stay empty until Purges.RemoveSeal. It needs
 	// the seal permission. The write must have only range deletes, and no cutoff.
 	Seal bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
-	// For a write with seal. Its token may also be the result of GetTimestamp for the spans.
+	// Required for a write with seal. Its token may also be the result of GetTimestamp for the spans.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// For a named write without seal: store the cutoff under the name, and remove nothing. The response has no
-	// commit_timestamp, unless an earlier run has committed. A client sends this first, and then the write without it.
+	// commit_timestamp, unless an earlier run has committed. A client sends this first, and then the write with keeps_claim.
 	ClaimsOnly bool `protobuf:"varint,13,opt,name=claims_only,json=claimsOnly,proto3" json:"claims_only,omitempty"`
 	// For the write after claims_only: a refusal leaves the name with its cutoff, because the response may be lost.
 	KeepsClaim bool `protobuf:"varint,14,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
 	// With claims_only: free the name instead, after this run's write with keeps_claim was refused and no attempt
 	// has an unknown outcome. The cutoff of an earlier run stays, unless a seal or the precondition refused the write.
+	// The request fails while another run keeps the cutoff of this one.
 	ReleasesClaim bool `protobuf:"varint,15,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
 	// For a named write: a random number that all requests of one run share. A run frees only its own claim.
-	// If zero, id.client_id is used, which does not separate the runs of one client.
 	RunId uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The receipt lists the write's point deletes. The server sets it; only log entries of format versions 1 to 5 lack it.
 	ListsKeys     bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
@@ -987,9 +979,9 @@ func (x *PurgeOptions) GetListsKeys() bool {
 type WriteResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	// The cutoff of the write's range deletes, if it has any.
+	// The cutoff of the write's range deletes. For a named write without any, it is commit_timestamp - 1.
 	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// Identifies the receipt of the write's range deletes, if it has any.
+	// Identifies the write's receipt, if it has range deletes or a name.
 	PurgeId string `protobuf:"bytes,3,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
 	// Another request with the same purge name had committed. This is its result, and nothing was written.
 	AlreadyRun    bool `protobuf:"varint,4,opt,name=already_run,json=alreadyRun,proto3" json:"already_run,omitempty"`
@@ -2824,13 +2816,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12*\n" +
-	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"\x88\x01\n" +
+	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"m\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\aR\vrequestHash\x12%\n" +
-	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequence\x12\x1f\n" +
-	"\vis_implicit\x18\x04 \x01(\bR\n" +
-	"isImplicit\"J\n" +
+	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequenceJ\x04\b\x04\x10\x05\"J\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

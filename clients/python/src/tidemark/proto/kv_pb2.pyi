@@ -79,16 +79,14 @@ class RequestId(_message.Message):
     def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ..., unbound_client_id: _Optional[int] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("token", "request_hash", "roles_sequence", "is_implicit")
+    __slots__ = ("token", "request_hash", "roles_sequence")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUEST_HASH_FIELD_NUMBER: _ClassVar[int]
     ROLES_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
-    IS_IMPLICIT_FIELD_NUMBER: _ClassVar[int]
     token: int
     request_hash: int
     roles_sequence: int
-    is_implicit: bool
-    def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ..., is_implicit: bool = ...) -> None: ...
+    def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
     __slots__ = ("key", "value", "delete")
