@@ -107,9 +107,9 @@ func (check *adoptionCheck) isMatched(local *localShard) bool {
 		local.replica != nil && !local.replica.GetState().Descriptor.HasOtherVoter(check.store.options.NodeID)
 }
 
-// permitsSnapshot reports whether local may replace the replica of a peer. A nil check permits all.
+// permitsSnapshot reports whether local, which may be nil, may replace the replica of a peer. A nil check permits all.
 func (check *adoptionCheck) permitsSnapshot(local *localShard) bool {
-	return check == nil || check.isMatched(local) || check.matchedByMajority.containsShard(local)
+	return check == nil || local != nil && (check.isMatched(local) || check.matchedByMajority.containsShard(local))
 }
 
 // IsComparingAdoptedFiles reports whether the node refuses clients until it has compared its replicas with their peers.

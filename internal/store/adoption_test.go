@@ -66,6 +66,31 @@ func TestClusterServesNoRowOfAnAdoptedForeignFile(t *testing.T) {
 	}
 }
 
+func TestLeaderWithForeignFilesReplacesNoReplica(t *testing.T) {
+	cluster, commit := stopWithForeignFiles(t, 0, func(foreign *testCluster) { foreign.fillShard() })
+	for _, node := range cluster.nodes[:3] { // Only the longest log wins the votes of these.
+		cluster.startNode(node)
+	}
+	cluster.world.RunFor(10 * time.Second)
+	for _, node := range cluster.nodes[:3] {
+		cluster.requireRefusals(node, commit, "upgrade")
+	}
+	for _, node := range cluster.nodes[1:3] {
+		require.Less(t, node.store.shardsByID[testShardID].replica.GetMachine().GetTree().GetMaxRawBytes(), uint64(8<<10))
+	}
+}
+
+func TestUpgradedVoterThatNeedsASnapshotIsCompared(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	lagging := cluster.listFollowers()[0]
+	lagging.kill()
+	cluster.fillShard()
+	commit := cluster.put("key", "own")
+	cluster.stopAsEarlierRelease()
+	cluster.startNodes()
+	cluster.requireValueOnReplica(lagging, "key", commit, "own")
+}
+
 func TestUpgradedShardWaitsForEveryVoter(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	commit := cluster.put("key", "own")

@@ -111,7 +111,7 @@ func (store *Store) startSnapshots() {
 		leader := transfer.leader
 		switch {
 		case transfer.isStarted:
-		case !store.isSnapshotNeeded(transfer):
+		case !store.isSnapshotNeeded(transfer) || !store.adoption.permitsSnapshot(store.shardsByID[leader.GetShardID()]):
 			transfer.isStarted = true
 			store.retireSnapshot(transfer, false)
 		case leader.GetSnapshotSource() == nil:
