@@ -73,21 +73,27 @@ func waitForHandshake(ctx context.Context, channel *grpc.ClientConn) {
 	}
 }
 
-// purgesMethod is a method expression of pb.PurgesClient.
-type purgesMethod[Request proto.Message, Response any] func(pb.PurgesClient, context.Context, Request, ...grpc.CallOption) (*Response, error)
+// serviceMethod is a method expression of a generated client, such as pb.PurgesClient.
+type serviceMethod[Stub, Request, Response any] func(Stub, context.Context, Request, ...grpc.CallOption) (*Response, error)
 
-// callPurges repeats an idempotent call until a node answers it. NOT_FOUND gives nil without an error.
+// callPurges is callService for the service Purges.
+func callPurges[Request proto.Message, Response any](ctx context.Context, client *Client,
+	method serviceMethod[pb.PurgesClient, Request, Response], request Request,
+) (*Response, error) {
+	return callService(ctx, client, client.listRouteAddresses(), pb.NewPurgesClient, method, request)
+}
+
+// callService repeats an idempotent call until a node answers it, and tries addresses first. NOT_FOUND gives nil without an error.
 // All attempts of a change have one fence, until a concurrent change makes that stale.
 // A change fails with ErrOutcomeUnknown unless no attempt can have taken effect.
-func callPurges[Request proto.Message, Response any](ctx context.Context, client *Client, method purgesMethod[Request, Response],
-	request Request,
+func callService[Stub any, Request proto.Message, Response any](ctx context.Context, client *Client, addresses []string,
+	newStub func(grpc.ClientConnInterface) Stub, method serviceMethod[Stub, Request, Response], request Request,
 ) (*Response, error) {
 	if failure := pb.ValidateStrings(request); failure != nil {
 		return nil, convertError(failure, nil)
 	}
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
-	addresses := client.listRouteAddresses()
 	fence, sealSpans := pb.FindFenceField(request)
 	for timeout, mayHaveApplied := purgeAttemptTimeout, false; ; {
 		if fence != nil && *fence == nil {
@@ -103,7 +109,7 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 		startTime := client.getTime()
 		attempt, cancelAttempt := context.WithTimeout(ctx, timeout)
 		response, index, err := callAddress(attempt, client, addresses, func(ctx context.Context, channel *grpc.ClientConn) (*Response, error) {
-			return method(pb.NewPurgesClient(channel), ctx, request, grpc.Peer(&receiver))
+			return method(newStub(channel), ctx, request, grpc.Peer(&receiver))
 		})
 		cancelAttempt()
 		if err == nil || status.Code(err) == codes.NotFound {
