@@ -178,6 +178,9 @@ func (lookup *cutoffLookup) applyParts(parts []*pb.Row, onApplied func()) {
 		for _, span := range part.Spans {
 			lookup.raiseCutoffs(span.GetKeySpan(), hlc.Timestamp(part.Cutoff))
 		}
+		for _, key := range part.Keys {
+			lookup.raiseCutoffs(keyspan.FromKey(key), hlc.Timestamp(part.CommitTimestamp-1))
+		}
 	}
 	onApplied()
 }

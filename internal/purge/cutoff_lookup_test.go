@@ -67,6 +67,9 @@ func TestCutoffsMatchAScanOfAllReceipts(t *testing.T) {
 			}
 			receipt.Spans = append(receipt.Spans, pb.NewSpan(span))
 		}
+		if random.IntN(4) == 0 {
+			receipt.Keys = [][]byte{drawKey()}
+		}
 		receipts = append(receipts, receipt)
 		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
 	}
@@ -85,8 +88,11 @@ func TestCutoffsMatchAScanOfAllReceipts(t *testing.T) {
 			}
 			commit := hlc.Timestamp(receipt.CommitTimestamp)
 			for index, key := range query.Keys {
-				isCovered := slices.ContainsFunc(receipt.Spans, func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey(key) })
-				if isCovered && query.CommittedAfter < commit && commit <= query.CommittedThrough {
+				switch {
+				case commit <= query.CommittedAfter || commit > query.CommittedThrough:
+				case len(receipt.Keys) > 0 && bytes.Equal(receipt.Keys[0], key):
+					expected[index] = commit - 1
+				case slices.ContainsFunc(receipt.Spans, func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey(key) }):
 					expected[index] = max(expected[index], hlc.Timestamp(receipt.Cutoff))
 				}
 			}
