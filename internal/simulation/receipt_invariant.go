@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (cluster *cluster) checkReceipts() {
 		}
 	}
 	purges := slices.DeleteFunc(slices.Clone(cluster.history.acknowledged), func(write *checker.Write) bool {
-		return len(write.RangeDeletes) == 0 || hlc.Timestamp(write.Commit) > max(highest, cluster.observed.erasedThrough)
+		return write.Cutoff == 0 || hlc.Timestamp(write.Commit) > max(highest, cluster.observed.erasedThrough)
 	})
 	if len(purges) == 0 {
 		return
@@ -71,12 +72,13 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *purg
 		for _, span := range purged.RangeDeletes {
 			receipt.Spans = append(receipt.Spans, pb.NewSpan(keyspan.Span{Start: []byte(span.Start), End: []byte(span.End)}))
 		}
+		isDeleted := map[string]bool{}
 		for _, mutation := range purged.Mutations {
 			if mutation.IsDelete {
-				receipt.Keys = append(receipt.Keys, []byte(mutation.Key))
+				receipt.Keys, isDeleted[mutation.Key] = append(receipt.Keys, []byte(mutation.Key)), true
 			}
 		}
-		slices.SortFunc(receipt.Keys, slices.Compare)
+		slices.SortFunc(receipt.Keys, bytes.Compare)
 		if progress.DescribeErasure(receipt); receipt.State != pb.PurgeState_PURGE_STATE_ERASED {
 			continue
 		}
@@ -84,7 +86,8 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *purg
 		for _, write := range history.acknowledged {
 			for _, mutation := range write.Mutations {
 				containsKey := func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey([]byte(mutation.Key)) }
-				if !mutation.IsDelete && write.Commit <= purged.Cutoff && slices.ContainsFunc(receipt.Spans, containsKey) {
+				isInSpans := write.Commit <= purged.Cutoff && slices.ContainsFunc(receipt.Spans, containsKey)
+				if !mutation.IsDelete && (isInSpans || write.Commit < purged.Commit && isDeleted[mutation.Key]) {
 					isErased[mutation.Value] = true
 				}
 			}
