@@ -32,7 +32,7 @@ func checkRecord(record *record, report *report) {
 		if write.commit != 0 {
 			checker.checkWriteOrder(write)
 		}
-		if write.commit != 0 && len(write.rangeDeletes) > 0 || write.name != "" {
+		if write.commit != 0 && (len(write.rangeDeletes) > 0 || write.name != "") {
 			checker.checkPurge(write)
 		}
 	}

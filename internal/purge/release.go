@@ -26,6 +26,14 @@ func listRuns(claim *purgepb.Claim) []uint64 {
 	return slices.Clone(claim.RunIds)
 }
 
+// getCutoffRun returns the run that may have supplied the cutoff of claim, which may be nil. An earlier format names only its last run.
+func getCutoffRun(claim *purgepb.Claim) uint64 {
+	if len(claim.GetRunIds()) == 0 {
+		return claim.GetRunId()
+	}
+	return claim.CutoffRunId
+}
+
 // addRun returns listRuns with runID.
 func addRun(claim *purgepb.Claim, runID uint64) []uint64 {
 	runIDs := listRuns(claim)
@@ -81,7 +89,7 @@ func (named *namedWrite) removeRun(done func(*pb.Error), onCommitted func()) {
 // a refusal, which has changed nothing.
 func (named *namedWrite) releaseClaim() {
 	respondUnlessCutoffIsKept := func(code pb.ErrorCode, reason string) {
-		if named.claim.GetCutoffRunId() == named.proposed.RunId && named.matchesClaim() {
+		if getCutoffRun(named.claim) == named.proposed.RunId && named.matchesClaim() {
 			named.respondIfFailed(pb.NewError(code, "the name %q keeps this run's cutoff: %s", named.name, reason))
 		} else {
 			named.respond(&pb.Response{Write: &pb.WriteResponse{}})
