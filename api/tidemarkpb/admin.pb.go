@@ -327,9 +327,12 @@ type ReplicaStatus struct {
 	// Why no quorum can rely on the replica: "disk full" or "disk stalled". Normally empty.
 	DiskFault string `protobuf:"bytes,12,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The last entry of the replica's log, which may be uncommitted.
-	LastIndex     uint64 `protobuf:"varint,13,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex uint64 `protobuf:"varint,13,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// After a recovery: the log ends before, or exactly at, the entry at which the successor continues the shard.
+	IsBehindRecovery bool `protobuf:"varint,45,opt,name=is_behind_recovery,json=isBehindRecovery,proto3" json:"is_behind_recovery,omitempty"`
+	IsAtRecovery     bool `protobuf:"varint,46,opt,name=is_at_recovery,json=isAtRecovery,proto3" json:"is_at_recovery,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -453,6 +456,20 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetIsBehindRecovery() bool {
+	if x != nil {
+		return x.IsBehindRecovery
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsAtRecovery() bool {
+	if x != nil {
+		return x.IsAtRecovery
+	}
+	return false
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If unset, only the shards that have a problem are listed.
@@ -526,6 +543,8 @@ type ClusterStatus struct {
 	PutRefusingShardCount uint32 `protobuf:"varint,11,opt,name=put_refusing_shard_count,json=putRefusingShardCount,proto3" json:"put_refusing_shard_count,omitempty"`
 	// Why the cluster tolerates fewer failures than usual even when every node runs, and the nodes' given_up_writes.
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The cluster is a successor, and FinishRecovery has not been called.
+	IsRecoveryUnfinished bool `protobuf:"varint,45,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
 	// The number of voters of each shard. A warning names the exceptions in a cluster that was upgraded while it grew.
 	ReplicationFactor uint32 `protobuf:"varint,20,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -644,6 +663,13 @@ func (x *ClusterStatus) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIsRecoveryUnfinished() bool {
+	if x != nil {
+		return x.IsRecoveryUnfinished
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetReplicationFactor() uint32 {
@@ -1236,6 +1262,87 @@ func (x *RecoverResponse) GetNodeIds() []uint32 {
 	return nil
 }
 
+type FinishRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The successor that the statement is about, so that a delayed call cannot finish a later recovery.
+	ClusterId     uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRecoveryRequest) Reset() {
+	*x = FinishRecoveryRequest{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRecoveryRequest) ProtoMessage() {}
+
+func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FinishRecoveryRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+type FinishRecoveryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRecoveryResponse) Reset() {
+	*x = FinishRecoveryResponse{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRecoveryResponse) ProtoMessage() {}
+
+func (x *FinishRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*FinishRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
+}
+
 type FinalizeVersionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1245,7 +1352,7 @@ type FinalizeVersionRequest struct {
 
 func (x *FinalizeVersionRequest) Reset() {
 	*x = FinalizeVersionRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1364,7 @@ func (x *FinalizeVersionRequest) String() string {
 func (*FinalizeVersionRequest) ProtoMessage() {}
 
 func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1377,7 @@ func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinalizeVersionRequest) GetVersion() uint32 {
@@ -1288,7 +1395,7 @@ type FinalizeVersionResponse struct {
 
 func (x *FinalizeVersionResponse) Reset() {
 	*x = FinalizeVersionResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1407,7 @@ func (x *FinalizeVersionResponse) String() string {
 func (*FinalizeVersionResponse) ProtoMessage() {}
 
 func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1420,7 @@ func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type GetFoundersRequest struct {
@@ -1326,7 +1433,7 @@ type GetFoundersRequest struct {
 
 func (x *GetFoundersRequest) Reset() {
 	*x = GetFoundersRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1445,7 @@ func (x *GetFoundersRequest) String() string {
 func (*GetFoundersRequest) ProtoMessage() {}
 
 func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1458,7 @@ func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFoundersRequest.ProtoReflect.Descriptor instead.
 func (*GetFoundersRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetFoundersRequest) GetReplicationFactor() uint32 {
@@ -1370,7 +1477,7 @@ type GetFoundersResponse struct {
 
 func (x *GetFoundersResponse) Reset() {
 	*x = GetFoundersResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1489,7 @@ func (x *GetFoundersResponse) String() string {
 func (*GetFoundersResponse) ProtoMessage() {}
 
 func (x *GetFoundersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1502,7 @@ func (x *GetFoundersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFoundersResponse.ProtoReflect.Descriptor instead.
 func (*GetFoundersResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetFoundersResponse) GetTokens() []string {
@@ -1415,7 +1522,7 @@ type CreateClusterRequest struct {
 
 func (x *CreateClusterRequest) Reset() {
 	*x = CreateClusterRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1534,7 @@ func (x *CreateClusterRequest) String() string {
 func (*CreateClusterRequest) ProtoMessage() {}
 
 func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1547,7 @@ func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterRequest.ProtoReflect.Descriptor instead.
 func (*CreateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateClusterRequest) GetTokens() []string {
@@ -1459,7 +1566,7 @@ type CreateClusterResponse struct {
 
 func (x *CreateClusterResponse) Reset() {
 	*x = CreateClusterResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1578,7 @@ func (x *CreateClusterResponse) String() string {
 func (*CreateClusterResponse) ProtoMessage() {}
 
 func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1591,7 @@ func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterResponse.ProtoReflect.Descriptor instead.
 func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateClusterResponse) GetClusterId() uint64 {
@@ -1511,7 +1618,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1630,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1643,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProbeRequest) GetProtocolVersion() uint32 {
@@ -1598,7 +1705,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1717,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1730,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProbeResponse) GetToken() string {
@@ -1709,7 +1816,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1828,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1841,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JoinRequest) GetToken() string {
@@ -1777,7 +1884,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1896,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1909,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JoinResponse) GetRegistration() []byte {
@@ -1857,7 +1964,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd3\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa7\x04\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1877,10 +1984,12 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"disk_fault\x18\f \x01(\tR\tdiskFault\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\r \x01(\x04R\tlastIndex\"z\n" +
+	"last_index\x18\r \x01(\x04R\tlastIndex\x12,\n" +
+	"\x12is_behind_recovery\x18- \x01(\bR\x10isBehindRecovery\x12$\n" +
+	"\x0eis_at_recovery\x18. \x01(\bR\fisAtRecovery\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd9\x04\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\x8f\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1896,7 +2005,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\n" +
 	" \x01(\rR\x06nodeId\x127\n" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
-	"\bwarnings\x18\f \x03(\tR\bwarnings\x12-\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\x124\n" +
+	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x12-\n" +
 	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\"\xeb\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
@@ -1944,7 +2054,11 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0eRecoverRequest\x125\n" +
 	"\apermits\x18\x01 \x03(\v2\x1b.tidemark.v1.RecoveryPermitR\apermits\",\n" +
 	"\x0fRecoverResponse\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"2\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"6\n" +
+	"\x15FinishRecoveryRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x18\n" +
+	"\x16FinishRecoveryResponse\"2\n" +
 	"\x16FinalizeVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
 	"\x17FinalizeVersionResponse\"C\n" +
@@ -1988,12 +2102,13 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"maxVersion\"a\n" +
 	"\fJoinResponse\x12\"\n" +
 	"\fregistration\x18\x01 \x01(\fR\fregistration\x12-\n" +
-	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\x96\x03\n" +
+	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\xf1\x03\n" +
 	"\x05Admin\x12K\n" +
 	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12T\n" +
 	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +
 	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification0\x01\x12D\n" +
-	"\aRecover\x12\x1b.tidemark.v1.RecoverRequest\x1a\x1c.tidemark.v1.RecoverResponse\x12\\\n" +
+	"\aRecover\x12\x1b.tidemark.v1.RecoverRequest\x1a\x1c.tidemark.v1.RecoverResponse\x12Y\n" +
+	"\x0eFinishRecovery\x12\".tidemark.v1.FinishRecoveryRequest\x1a#.tidemark.v1.FinishRecoveryResponse\x12\\\n" +
 	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\xb2\x02\n" +
 	"\tFormation\x12P\n" +
 	"\vGetFounders\x12\x1f.tidemark.v1.GetFoundersRequest\x1a .tidemark.v1.GetFoundersResponse\x12V\n" +
@@ -2013,7 +2128,7 @@ func file_api_tidemarkpb_admin_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_admin_proto_rawDescData
 }
 
-var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: tidemark.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 1: tidemark.v1.NodeStatus
@@ -2028,58 +2143,62 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*RecoveryReplica)(nil),         // 10: tidemark.v1.RecoveryReplica
 	(*RecoverRequest)(nil),          // 11: tidemark.v1.RecoverRequest
 	(*RecoverResponse)(nil),         // 12: tidemark.v1.RecoverResponse
-	(*FinalizeVersionRequest)(nil),  // 13: tidemark.v1.FinalizeVersionRequest
-	(*FinalizeVersionResponse)(nil), // 14: tidemark.v1.FinalizeVersionResponse
-	(*GetFoundersRequest)(nil),      // 15: tidemark.v1.GetFoundersRequest
-	(*GetFoundersResponse)(nil),     // 16: tidemark.v1.GetFoundersResponse
-	(*CreateClusterRequest)(nil),    // 17: tidemark.v1.CreateClusterRequest
-	(*CreateClusterResponse)(nil),   // 18: tidemark.v1.CreateClusterResponse
-	(*ProbeRequest)(nil),            // 19: tidemark.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 20: tidemark.v1.ProbeResponse
-	(*JoinRequest)(nil),             // 21: tidemark.v1.JoinRequest
-	(*JoinResponse)(nil),            // 22: tidemark.v1.JoinResponse
-	nil,                             // 23: tidemark.v1.NodeStatus.CountersEntry
-	nil,                             // 24: tidemark.v1.ProbeResponse.MemberAddressesEntry
-	(*Route)(nil),                   // 25: tidemark.v1.Route
-	(*Span)(nil),                    // 26: tidemark.v1.Span
-	(*Error)(nil),                   // 27: tidemark.v1.Error
+	(*FinishRecoveryRequest)(nil),   // 13: tidemark.v1.FinishRecoveryRequest
+	(*FinishRecoveryResponse)(nil),  // 14: tidemark.v1.FinishRecoveryResponse
+	(*FinalizeVersionRequest)(nil),  // 15: tidemark.v1.FinalizeVersionRequest
+	(*FinalizeVersionResponse)(nil), // 16: tidemark.v1.FinalizeVersionResponse
+	(*GetFoundersRequest)(nil),      // 17: tidemark.v1.GetFoundersRequest
+	(*GetFoundersResponse)(nil),     // 18: tidemark.v1.GetFoundersResponse
+	(*CreateClusterRequest)(nil),    // 19: tidemark.v1.CreateClusterRequest
+	(*CreateClusterResponse)(nil),   // 20: tidemark.v1.CreateClusterResponse
+	(*ProbeRequest)(nil),            // 21: tidemark.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 22: tidemark.v1.ProbeResponse
+	(*JoinRequest)(nil),             // 23: tidemark.v1.JoinRequest
+	(*JoinResponse)(nil),            // 24: tidemark.v1.JoinResponse
+	nil,                             // 25: tidemark.v1.NodeStatus.CountersEntry
+	nil,                             // 26: tidemark.v1.ProbeResponse.MemberAddressesEntry
+	(*Route)(nil),                   // 27: tidemark.v1.Route
+	(*Span)(nil),                    // 28: tidemark.v1.Span
+	(*Error)(nil),                   // 29: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
-	23, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
+	25, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
 	2,  // 1: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	25, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
+	27, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	25, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	27, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
 	9,  // 7: tidemark.v1.ShardStatus.recovery_permit:type_name -> tidemark.v1.RecoveryPermit
-	26, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	26, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	28, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	28, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
 	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	27, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	29, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
 	10, // 12: tidemark.v1.RecoveryPermit.replicas:type_name -> tidemark.v1.RecoveryReplica
 	9,  // 13: tidemark.v1.RecoverRequest.permits:type_name -> tidemark.v1.RecoveryPermit
-	24, // 14: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
+	26, // 14: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
 	0,  // 15: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
 	3,  // 16: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
 	6,  // 17: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
 	11, // 18: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
-	13, // 19: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	15, // 20: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
-	17, // 21: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
-	19, // 22: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	21, // 23: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 24: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 25: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 26: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	12, // 27: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	14, // 28: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	16, // 29: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
-	18, // 30: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
-	20, // 31: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	22, // 32: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
+	13, // 19: tidemark.v1.Admin.FinishRecovery:input_type -> tidemark.v1.FinishRecoveryRequest
+	15, // 20: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
+	17, // 21: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
+	19, // 22: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
+	21, // 23: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	23, // 24: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 25: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 26: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 27: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	12, // 28: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
+	14, // 29: tidemark.v1.Admin.FinishRecovery:output_type -> tidemark.v1.FinishRecoveryResponse
+	16, // 30: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	18, // 31: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
+	20, // 32: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
+	22, // 33: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	24, // 34: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2097,7 +2216,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_admin_proto_rawDesc), len(file_api_tidemarkpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

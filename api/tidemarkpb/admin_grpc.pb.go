@@ -23,6 +23,7 @@ const (
 	Admin_GetClusterStatus_FullMethodName = "/tidemark.v1.Admin/GetClusterStatus"
 	Admin_Verify_FullMethodName           = "/tidemark.v1.Admin/Verify"
 	Admin_Recover_FullMethodName          = "/tidemark.v1.Admin/Recover"
+	Admin_FinishRecovery_FullMethodName   = "/tidemark.v1.Admin/FinishRecovery"
 	Admin_FinalizeVersion_FullMethodName  = "/tidemark.v1.Admin/FinalizeVersion"
 )
 
@@ -41,6 +42,9 @@ type AdminClient interface {
 	// Recover lets each listed shard hold one election without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
+	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
+	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*FinishRecoveryResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
 	// every node supports that version.
 	FinalizeVersion(ctx context.Context, in *FinalizeVersionRequest, opts ...grpc.CallOption) (*FinalizeVersionResponse, error)
@@ -103,6 +107,16 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*FinishRecoveryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishRecoveryResponse)
+	err := c.cc.Invoke(ctx, Admin_FinishRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) FinalizeVersion(ctx context.Context, in *FinalizeVersionRequest, opts ...grpc.CallOption) (*FinalizeVersionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinalizeVersionResponse)
@@ -128,6 +142,9 @@ type AdminServer interface {
 	// Recover lets each listed shard hold one election without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
+	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
+	FinishRecovery(context.Context, *FinishRecoveryRequest) (*FinishRecoveryResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
 	// every node supports that version.
 	FinalizeVersion(context.Context, *FinalizeVersionRequest) (*FinalizeVersionResponse, error)
@@ -152,6 +169,9 @@ func (UnimplementedAdminServer) Verify(*VerifyRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*FinishRecoveryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
 }
 func (UnimplementedAdminServer) FinalizeVersion(context.Context, *FinalizeVersionRequest) (*FinalizeVersionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeVersion not implemented")
@@ -242,6 +262,24 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinishRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinishRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinishRecovery(ctx, req.(*FinishRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_FinalizeVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinalizeVersionRequest)
 	if err := dec(in); err != nil {
@@ -278,6 +316,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "FinishRecovery",
+			Handler:    _Admin_FinishRecovery_Handler,
 		},
 		{
 			MethodName: "FinalizeVersion",

@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -38,6 +39,7 @@ type Options struct {
 	Seed          *Seed
 	Tuning        Tuning
 	DataDirectory string
+	Recoveries    recovery.History
 	// Retention is stored in the node's record.
 	Retention *directorypb.RetentionFlags
 

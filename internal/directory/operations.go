@@ -30,7 +30,9 @@ func (directory *Directory) Register(token, address, zone string, maxVersion uin
 			done(nil, response.Error)
 			return
 		}
-		done(&Registration{ClusterId: uint64(directory.options.ClusterID), NodeId: response.NodeId, Seed: directory.GetSeed()}, nil)
+		seed := directory.GetSeed()
+		seed.Recoveries = directory.options.Recoveries
+		done(&Registration{ClusterId: uint64(directory.options.ClusterID), NodeId: response.NodeId, Seed: seed}, nil)
 	})
 }
 

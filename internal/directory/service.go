@@ -159,13 +159,21 @@ func (service *service) decodePage(response *pb.Response) ([]*directorypb.Record
 // initialize makes the first write, which fences earlier services and may found the cluster.
 func (service *service) initialize(records []*directorypb.Record) {
 	slices.SortFunc(records, func(left, right *directorypb.Record) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	recoveries := service.options.Recoveries
+	isAdopted := isPlanAdopted(records, recoveries)
+	var discardedKeys []recordKey
+	if !isAdopted {
+		records, discardedKeys = removeDiscardedShards(records, recoveries.GetLastPlan())
+	}
 	for _, record := range records {
 		service.applyRecord(record)
 	}
 	service.catalog.removeGivenUpShards()
 	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
-	if service.clusterRowTimestamp == 0 {
+	if service.clusterRowTimestamp == 0 && !isAdopted {
+		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: initialVersion}})
+	} else if service.clusterRowTimestamp == 0 {
 		// Only founders hold the directory shard at this point. Reports supply the descriptors.
 		founding := service.directory.catalog
 		if founding.getCluster() == nil {
@@ -179,6 +187,10 @@ func (service *service) initialize(records []*directorypb.Record) {
 		for _, node := range founding.listNodes() {
 			transaction.put(&directorypb.Record{Node: node})
 		}
+	}
+	if !isAdopted {
+		transaction.deletedKeys = discardedKeys
+		transaction.adoptPlan(recoveries)
 	}
 	service.commit(transaction, func(isCommitted bool) {
 		if isCommitted {
@@ -244,6 +256,10 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		})
 	case request.FinalizeVersion != 0:
 		submit(func(transaction *transaction) *pb.Error { return transaction.finalizeVersion(request.FinalizeVersion) })
+	case request.FinishRecovery:
+		submit(func(transaction *transaction) *pb.Error {
+			return transaction.finishRecovery(service.options.Recoveries)
+		})
 	case request.PreSplit != nil:
 		respond(service.mover.handlePreSplit(request.PreSplit.Keys))
 	case request.MoveReplica != nil:
@@ -328,6 +344,9 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 	}
 	for _, record := range records {
 		request.Mutations = append(request.Mutations, &pb.Mutation{Key: getRecordKey(record).getRowKey(), Value: encodeRecord(record)})
+	}
+	for _, key := range transaction.deletedKeys {
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: key.getRowKey(), Delete: true})
 	}
 	service.isWriting = true
 	service.directory.stats.WriteCount++

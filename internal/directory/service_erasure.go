@@ -142,6 +142,9 @@ func (service *service) advanceErasure() {
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
 	}
+	if service.catalog.isRecoveryUnfinished(service.options.Recoveries) {
+		result = watermark.Map{} // Disks that no member knows of may still be in a predecessor.
+	}
 	if result.Base != 0 {
 		service.fencedNode = 0
 	}

@@ -19,6 +19,8 @@ type transaction struct {
 	records      map[recordKey]*directorypb.Record
 	lastSequence uint64
 	byteCount    int
+	// deletedKeys name rows that the catalog lacks.
+	deletedKeys []recordKey
 }
 
 // beginTransaction numbers records from the clock, so that sequences still increase after a
@@ -26,7 +28,8 @@ type transaction struct {
 func (service *service) beginTransaction() *transaction {
 	begun := &transaction{
 		catalog: service.catalog, records: map[recordKey]*directorypb.Record{},
-		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime())),
+		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime()),
+			service.options.Recoveries.GetLastPlan().GetStartTimestamp()),
 	}
 	if begun.getCluster() != nil {
 		begun.beginEpoch(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard().GetEpoch())

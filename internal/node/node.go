@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/load"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/store"
@@ -38,6 +39,8 @@ type Identity struct {
 // Config is a node's settings and environment.
 type Config struct {
 	Identity Identity
+	// Recovery is the node's stored state. Its Owner may be zero if no recovery has founded the cluster.
+	Recovery recovery.NodeState
 	// Founding is set on a founder until one Start has succeeded, and Seed on every other start.
 	Founding      *directory.Founding
 	Seed          *directory.Seed
@@ -80,7 +83,8 @@ type Node struct {
 	// Routes has the data shards, and DirectoryRoutes the directory shard.
 	Routes, DirectoryRoutes *routing.Cache
 
-	clock *hlc.Clock
+	clock    *hlc.Clock
+	recovery recovery.NodeState
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -89,7 +93,8 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("history %s must be positive and shorter than the erasure deadline %s", config.History, config.ErasureDeadline)
 	}
 	nodeID := config.Identity.NodeID
-	node := &Node{Loop: config.Loop, clock: config.Clock, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
+	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
+	node := &Node{Loop: config.Loop, clock: config.Clock, recovery: config.Recovery, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
@@ -97,8 +102,8 @@ func Start(config Config) (*Node, error) {
 	})
 	node.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Liveness: node.Liveness})
 
-	var err error
-	if node.Store, err = store.Open(node.makeStoreOptions(config)); err != nil {
+	err := node.openStore(config)
+	if err != nil {
 		return nil, err
 	}
 	if err := node.Store.CheckVoterCounts(config.Identity.ReplicationFactor); err != nil {
@@ -114,7 +119,7 @@ func Start(config Config) (*Node, error) {
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
-		Founding: config.Founding, Seed: config.Seed, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
+		Founding: config.Founding, Seed: config.Seed, Recoveries: config.Recovery.History, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
 		Router: node.Coordinator.GetRouter(), Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
@@ -135,7 +140,8 @@ func Start(config Config) (*Node, error) {
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})
 	node.Coordinator.SetShardLoader(load.New(load.Options{
-		NodeID: nodeID, Replicas: node.Store, Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
+		HasPredecessor: len(config.Recovery.History) > 0,
+		NodeID:         nodeID, Replicas: node.Store, Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
 		Authorize: node.authorizeLoad,
 	}).LoadIntoShard)
 	return node, nil
@@ -150,7 +156,7 @@ func (node *Node) authorizeLoad(_ identity.ShardID, user string, rows []*pb.Row)
 
 func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
-		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized,
+		ClusterID: config.Recovery.Owner.ClusterID, Plan: config.Recovery.History.GetLastPlan(), IsInitialized: config.IsInitialized,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,

@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -93,6 +94,8 @@ type HostOptions struct {
 	MaxReadResultBytes int64
 	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
 	MaxLogBytes int64
+	// Plan has founded the cluster, unless it is nil.
+	Plan *recovery.Plan
 }
 
 // Stats counts events since the process started.

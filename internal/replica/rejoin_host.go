@@ -160,12 +160,28 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 		AppliedIndex: replica.state.AppliedIndex, AppliedTerm: replica.state.AppliedTerm,
 		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 		Leader: replica.leaderID, HasLostData: driver.hasLostData(), IsPreferred: replica.isPreferred,
+		Excluded: replica.listExcludedVoters(), IsBehindRecovery: replica.compareWithRecovery() < 0,
 	}, err
 }
 
 func (driver *rejoinDriver) hasLostData() bool {
 	replica := driver.replica
 	return !driver.IsIntact() && replica.host.Listener.HasLostData(replica)
+}
+
+func (replica *Replica) listExcludedVoters() (ids []identity.ReplicaID) {
+	for _, member := range replica.getVoterConfiguration().Replicas {
+		if replica.host.Plan.IsExcluded(member.GetNode()) {
+			ids = append(ids, member.GetReplicaID())
+		}
+	}
+	return ids
+}
+
+// compareWithRecovery compares the end of the log with the entry at which a successor continues the shard. It is positive without one.
+func (replica *Replica) compareWithRecovery() int {
+	first := replica.host.Plan.GetFirstLeaderEntry(replica.state.Descriptor)
+	return cmp.Or(cmp.Compare(replica.raft.GetLastTerm(), first.GetTerm()), cmp.Compare(replica.raft.GetLastIndex(), first.GetIndex()))
 }
 
 // getVoterConfiguration returns the descriptor whose voters decide an election.

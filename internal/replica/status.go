@@ -23,6 +23,8 @@ type Status struct {
 	IsDurablyVerified bool
 	// HasLostData is set from a known loss of acknowledged data until the replica is verified.
 	HasLostData bool
+	// RecoveryOrder is negative if the log ends before the entry at which a successor continues the shard, and zero if it ends there.
+	RecoveryOrder int
 	// WaitReason says why the replica does not serve. It is empty if it does.
 	WaitReason                                            string
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
@@ -48,7 +50,7 @@ func (replica *Replica) GetStatus() Status {
 		IsLeader: replica.leadership != nil, IsVerified: replica.rejoin.IsCurrent(), IsIntact: replica.rejoin.IsIntact(),
 		IsDurablyVerified: replica.rejoin.isDurablyVerified(),
 		WaitReason:        replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
-		HasLostData: replica.rejoin.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
+		HasLostData: replica.rejoin.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(), RecoveryOrder: replica.compareWithRecovery(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
 	if replica.lag.isLagging() {
@@ -100,6 +102,7 @@ func (status *Status) MakeReport() *pb.ReplicaStatus {
 		Route:    &pb.Route{Shard: status.Descriptor, LeaderNodeId: uint32(status.Leader), Term: status.Term},
 		IsLeader: status.IsLeader, IsVerified: status.IsDurablyVerified, WaitReason: status.WaitReason, AppliedIndex: status.AppliedIndex,
 		LagNanoseconds: uint64(status.Lag), HasLostData: status.HasLostData, Incarnation: uint64(status.Incarnation), LastIndex: status.LastIndex,
+		IsBehindRecovery: status.RecoveryOrder < 0, IsAtRecovery: status.RecoveryOrder == 0,
 	}
 }
 
@@ -116,7 +119,7 @@ func (replica *Replica) getWaitReason() string {
 	}
 	var missingNodes []identity.NodeID
 	for _, peer := range replica.state.Descriptor.Replicas {
-		if peer.IsVoter() && !replica.isLive(peer.GetReplicaID()) {
+		if peer.IsVoter() && !replica.isLive(peer.GetReplicaID()) && !replica.host.Plan.IsExcluded(peer.GetNode()) {
 			missingNodes = append(missingNodes, peer.GetNode())
 		}
 	}

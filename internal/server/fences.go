@@ -16,6 +16,7 @@ import (
 var awaitedMethods = []string{
 	pb.Fleet_DrainNode_FullMethodName, pb.Fleet_TransferLeader_FullMethodName, pb.Fleet_SplitShard_FullMethodName,
 	pb.Fleet_PreSplit_FullMethodName, pb.Admin_Recover_FullMethodName, pb.Admin_FinalizeVersion_FullMethodName,
+	pb.Admin_FinishRecovery_FullMethodName,
 }
 
 func (service *purgeService) GetFence(ctx context.Context, request *pb.GetFenceRequest) (*pb.Fence, error) {

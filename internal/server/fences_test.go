@@ -74,7 +74,7 @@ func listOppositeChanges() [][2]changeCall {
 func TestEveryChangingMethodHasAFence(t *testing.T) {
 	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|WaitFor|Probe)`)
 	// No later call reverses these. The writes of a stream are those of Write.
-	irreversible := []string{"Stream", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "Join", "CreateCluster"}
+	irreversible := []string{"Stream", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "FinishRecovery", "Join", "CreateCluster"}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {
 			service := file.Services().Get(serviceIndex)

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/bufferpool"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 )
 
 func (server *Server) listGRPCOptions() []grpc.ServerOption {
@@ -41,6 +42,7 @@ func (server *Server) newStartupServer() *guardedRegistrar {
 	}
 	grpcServer := &guardedRegistrar{grpc.NewServer(append(server.listGRPCOptions(), refuse)...), server, server.admitStartupCall, intercept}
 	pb.RegisterFormationServer(grpcServer, &formationService{server: server})
+	recoverypb.RegisterRecoveryServer(grpcServer, &server.recovery)
 	return grpcServer
 }
 
@@ -50,6 +52,7 @@ func (server *Server) newGRPCServer() *guardedRegistrar {
 	options := append(server.listGRPCOptions(), grpc.NumStreamWorkers(workerCount))
 	grpcServer := &guardedRegistrar{grpc.NewServer(options...), server, server.admitCall, server.interceptUnary}
 	pb.RegisterFormationServer(grpcServer, &formationService{server: server, hasNode: true})
+	recoverypb.RegisterRecoveryServer(grpcServer, &server.recovery)
 	reflection.Register(grpcServer)
 	return grpcServer
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,9 @@ type nodeIdentity struct {
 	IsInitialized bool `json:"is_initialized"`
 	// Checksum is the CRC-32C of the compact encoding in which this field is zero.
 	Checksum uint32 `json:"checksum"`
+
+	// ownerClusterID, unless zero, is the ClusterID in the file. That in memory follows the recoveries.
+	ownerClusterID identity.ClusterID
 }
 
 func (stored nodeIdentity) computeChecksum() uint32 {
@@ -93,6 +97,7 @@ func createIdentity(dataDirectory string) (nodeIdentity, error) {
 
 // write replaces the identity file atomically and durably.
 func (stored nodeIdentity) write(dataDirectory string) error {
+	stored.ClusterID = cmp.Or(stored.ownerClusterID, stored.ClusterID)
 	stored.Checksum = stored.computeChecksum()
 	encoded, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {

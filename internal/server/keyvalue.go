@@ -72,6 +72,10 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 		stored := server.identity.Load()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), IsClockUnchecked: !server.clock.HasEstimate(), Routes: server.node.Routes.List(span)}
+		for _, plan := range server.node.Directory.GetRecoveries() {
+			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
+			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)
+		}
 		if server.authorizer != nil {
 			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.
 			response.Routes = slices.DeleteFunc(server.node.Access.ClipRoutes(getCaller(ctx).Name, response.Routes),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,7 @@ func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	for _, result := range server.probeAddresses(ctx, server.config.JoinAddresses, request) {
 		switch response := result.response; {
 		case response.GetClusterId() == 0:
+		case slices.Contains(server.node.Directory.GetRecoveries().ListPredecessorIDs(), response.ClusterId): // It may be about to follow.
 		case response.ClusterId == uint64(stored.ClusterID):
 			isPeer := response.Token != stored.Token
 			hasPeer = hasPeer || isPeer

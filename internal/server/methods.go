@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -67,6 +68,7 @@ var methodGuards = map[string]methodGuard{
 	pb.Admin_GetClusterStatus_FullMethodName: {security.LevelMonitor, smallRequest, directoryCallCount, isRead},
 	pb.Admin_Verify_FullMethodName:           {security.LevelAdmin, smallRequest, directoryCallCount, isRead},
 	pb.Admin_Recover_FullMethodName:          {security.LevelAdmin, largeRequest, directoryCallCount, isChange},
+	pb.Admin_FinishRecovery_FullMethodName:   {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
 	pb.Admin_FinalizeVersion_FullMethodName:  {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
 
 	pb.Fleet_ListNodes_FullMethodName:      {security.LevelAdmin, smallRequest, cheapCallCount, isRead},
@@ -81,6 +83,8 @@ var methodGuards = map[string]methodGuard{
 	pb.Roles_ListRoles_FullMethodName:    {security.LevelAdmin, smallRequest, directoryCallCount, isRead},
 	pb.Roles_WaitForRoles_FullMethodName: {security.LevelAdmin, smallRequest, directoryCallCount, isRead},
 	pb.Roles_ChangeRole_FullMethodName:   {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
+
+	recoverypb.Recovery_Step_FullMethodName: {security.LevelAdmin, largeRequest, directoryCallCount, isChange},
 
 	pb.Formation_GetFounders_FullMethodName:   {security.LevelAdmin, smallRequest, cheapCallCount, isRead},
 	pb.Formation_CreateCluster_FullMethodName: {security.LevelAdmin, smallRequest, cheapCallCount, isChange},

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ type Server struct {
 	// contacts holds the members that have called while the node had no cluster.
 	contacts        contactList
 	memberAddresses addressTable
+	recovery        recoveryService
 	// startupReason says what the node waits for. It is nil once the node runs, and the fields
 	// below do not change from then on.
 	startupReason atomic.Pointer[string]
@@ -101,14 +103,6 @@ func Run(ctx context.Context, config Config) error {
 		debug.SetMemoryLimit(getRuntimeLimit(config.MemoryBytes))
 	}
 	osenv.RaiseTimerSlack()
-	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
-	server.nodeFailure = make(chan error, 1)
-	server.setBudgets(config.MemoryBytes / budgetShare)
-	server.metrics = newMetrics(server)
-	server.setStartupReason("it is looking for its cluster")
-	ctx, server.fail = context.WithCancelCause(ctx)
-	defer server.fail(nil)
-
 	if err := osfs.New().MakeDirectory(config.DataDirectory); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
@@ -117,11 +111,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	stored, err := openIdentity(config.DataDirectory)
-	if err != nil {
-		return err
-	}
-	server.identity.Store(&stored)
 	listener, err := config.openListener()
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -130,10 +119,44 @@ func Run(ctx context.Context, config Config) error {
 	if config.Credentials != nil {
 		go config.Credentials.WatchFiles(ctx.Done(), certificateReloadInterval, config.Logger)
 	}
-	if err := server.serveListener(ctx, listener); !errors.Is(err, context.Canceled) {
+	for err = errRestart; errors.Is(err, errRestart); {
+		err = runServer(ctx, config, listener.(*net.TCPListener))
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// runServer closes only a duplicate of listener, so that the port stays open while the node restarts.
+func runServer(ctx context.Context, config Config, listener *net.TCPListener) error {
+	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
+	server.nodeFailure = make(chan error, 1)
+	server.setBudgets(config.MemoryBytes / budgetShare)
+	server.metrics = newMetrics(server)
+	server.setStartupReason("it is looking for its cluster")
+	ctx, server.fail = context.WithCancelCause(ctx)
+	defer server.fail(nil)
+
+	stored, err := openIdentity(config.DataDirectory)
+	if err != nil {
 		return err
 	}
-	return nil
+	server.identity.Store(&stored)
+	server.recovery.server = server
+	if err := server.recovery.loadState(); err != nil {
+		return err
+	}
+	file, err := listener.File()
+	if err != nil {
+		return err
+	}
+	duplicate, err := net.FileListener(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	defer duplicate.Close()
+	return server.serveListener(ctx, duplicate)
 }
 
 func (server *Server) setBudgets(budgetBytes int64) {
@@ -167,9 +190,15 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		if err := server.findCluster(ctx); err != nil {
 			return err
 		}
+		if err := server.recovery.loadState(); err != nil {
+			return err
+		}
 	}
 	server.setStartupReason("it is reading its files")
-	if err := server.startNode(ctx, peerListener, descriptorLimit); err != nil {
+	err = server.startNode(ctx, peerListener, descriptorLimit)
+	if frozen, isFrozen := errors.AsType[*node.FrozenError](err); isFrozen {
+		return server.serveFrozen(ctx, frozen, startupServer)
+	} else if err != nil {
 		return err
 	}
 	server.node.Directory.SetAddressChecker(server.makeAddressChecker(ctx))
@@ -182,6 +211,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	go server.loop.Run()
 	go server.executor.AdaptProcessorCount(ctx, server.loop)
 	server.startupReason.Store(nil)
+	server.recovery.setReady(server.node.GetRecoveryState(), nil)
 	go startupServer.GracefulStop()
 	go func() { _ = server.grpcServer.Serve(router.newListener(router.grpcConnections)) }()
 	server.logger.Info("node started", "cluster_id", server.identity.Load().ClusterID, "address", server.config.AdvertiseAddress,
@@ -195,7 +225,9 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	go server.exchangeAddresses(ctx)
 	go server.announceCluster(ctx)
 	<-ctx.Done()
-	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+	if err := context.Cause(ctx); errors.Is(err, errRestart) {
+		return cmp.Or(server.closeNode(), err)
+	} else if !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.
 		return err
 	}
@@ -260,14 +292,14 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
+		Recovery: server.recovery.getState(), OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
 	}
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}
 	}
 	nodeConfig.SnapshotBytesPerSecond = config.SnapshotBytesPerSecond
 	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
-	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID), server.logger); err != nil {
+	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ownerClusterID, stored.NodeID), server.logger); err != nil {
 		return err
 	}
 	if len(stored.Founding) == 0 {
@@ -306,6 +338,12 @@ func (server *Server) stop() error {
 	if err != nil {
 		server.logger.Warn("the drain is incomplete", "error", err)
 	}
+	return server.closeNode()
+}
+
+// closeNode ends the node's goroutines, and releases its files.
+func (server *Server) closeNode() error {
+	server.isStopping.Store(true)
 	forcedStop := time.AfterFunc(stopGracePeriod, server.grpcServer.Stop)
 	defer forcedStop.Stop()
 	var grpcStop sync.WaitGroup

@@ -25,6 +25,7 @@ const (
 func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	store.pageCache.AddMachine(machine)
 	machine.SetActiveClientLimit(store.options.Budgets.ActiveClientCount)
+	store.commitPlannedEntries(machine)
 	opened, err := replica.Open(store.host, machine)
 	if err != nil {
 		return nil, err
@@ -61,7 +62,8 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
 		store.startReplica(local, incarnation, campaignDelay)
-		if store.isRemovedFrom(machine.GetState().Descriptor, local.replicaID) { // The split is late, or a repaired parent has repeated it.
+		// The split is late, a repaired parent has repeated it, or a recovery has given its keys to a newer shard.
+		if store.isRemovedFrom(machine.GetState().Descriptor, local.replicaID) || store.options.Plan.IsDiscarded(local.id, local.span.Start) {
 			store.removeShard(local)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -35,7 +36,9 @@ type Responder = replica.Responder
 
 // Options configures a Store.
 type Options struct {
+	// ClusterID is the cluster in which the data directory was created. Plan is that of the last recovery since or before, or nil.
 	ClusterID     identity.ClusterID
+	Plan          *recovery.Plan
 	NodeID        identity.NodeID
 	DataDirectory string
 	// IsInitialized is set once an Open has succeeded. A missing manifest or log is then a loss.
@@ -135,6 +138,25 @@ type localShard struct {
 
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
 func Open(options Options) (*Store, error) {
+	if err := options.checkClusterMarkers(); err != nil {
+		return nil, err
+	}
+	store, err := openFiles(options)
+	if err != nil {
+		return nil, err
+	}
+	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
+	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
+	digestMethod.Handle(options.Endpoint, store.handleDigest)
+	comparisonMethod.Handle(options.Endpoint, (&replicaComparer{store: store}).handleRequest)
+	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
+	options.Liveness.Subscribe(store.handlePeerEvent)
+	options.Loop.Post(store.startRecoveredReplicas)
+	return store, nil
+}
+
+// openFiles opens the tables, the log and the replicas, and starts nothing.
+func openFiles(options Options) (*Store, error) {
 	store := &Store{
 		options:    options,
 		shardsByID: make(map[identity.ShardID]*localShard),
@@ -174,8 +196,8 @@ func Open(options Options) (*Store, error) {
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
-		MaxReadResultBytes: options.Budgets.ReadResultBytes,
-		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
+		MaxReadResultBytes: options.Budgets.ReadResultBytes, Plan: options.Plan,
+		MaxProposalBytes: int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
 	})
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -187,13 +209,6 @@ func Open(options Options) (*Store, error) {
 	if err := options.removeAcceptanceFile(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
-	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
-	digestMethod.Handle(options.Endpoint, store.handleDigest)
-	comparisonMethod.Handle(options.Endpoint, (&replicaComparer{store: store}).handleRequest)
-	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
-	options.Liveness.Subscribe(store.handlePeerEvent)
-	options.Loop.Post(store.startRecoveredReplicas)
 	return store, nil
 }
 
@@ -283,8 +298,12 @@ func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
 }
 
 func (store *Store) startRecoveredReplicas() {
+	store.host.RaiseFloor(hlc.Timestamp(store.options.Plan.GetStartTimestamp()))
 	for local := range store.listReplicas() {
 		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), 0)
+		if store.options.Plan.IsDiscarded(local.id, local.span.Start) {
+			store.removeShard(local)
+		}
 	}
 	store.adoption.pollShards()
 	store.runMaintenance()

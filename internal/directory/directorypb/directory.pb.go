@@ -8,6 +8,7 @@ package directorypb
 
 import (
 	tidemarkpb "github.com/wilvane/tidemark/api/tidemarkpb"
+	recoverypb "github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -632,6 +633,11 @@ type ClusterRecord struct {
 	Watermarks *Watermarks `protobuf:"bytes,5,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Ascending in both fields.
 	EndedRegressions []*EndedRegression `protobuf:"bytes,50,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
+	// The number of recoveries whose plans the records reflect, and of those that an operator has finished.
+	RecoveryCount         uint32 `protobuf:"varint,45,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	FinishedRecoveryCount uint32 `protobuf:"varint,46,opt,name=finished_recovery_count,json=finishedRecoveryCount,proto3" json:"finished_recovery_count,omitempty"`
+	// next_node_id when the records last adopted a plan.
+	FirstSuccessorNodeId uint32 `protobuf:"varint,47,opt,name=first_successor_node_id,json=firstSuccessorNodeId,proto3" json:"first_successor_node_id,omitempty"`
 	// The directory shard's epoch when this was written.
 	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -708,6 +714,27 @@ func (x *ClusterRecord) GetEndedRegressions() []*EndedRegression {
 		return x.EndedRegressions
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetFinishedRecoveryCount() uint32 {
+	if x != nil {
+		return x.FinishedRecoveryCount
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetFirstSuccessorNodeId() uint32 {
+	if x != nil {
+		return x.FirstSuccessorNodeId
+	}
+	return 0
 }
 
 func (x *ClusterRecord) GetEpoch() uint64 {
@@ -1109,9 +1136,11 @@ func (x *CacheFile) GetClusterId() uint64 {
 
 // Seed tells a node where the directory shard is.
 type Seed struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Route         *tidemarkpb.Route         `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Addresses     []*tidemarkpb.NodeAddress `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState    `protogen:"open.v1"`
+	Route     *tidemarkpb.Route         `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Addresses []*tidemarkpb.NodeAddress `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Only in a Registration: the plans that led to the cluster.
+	Recoveries    []*recoverypb.Plan `protobuf:"bytes,45,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1185,13 @@ func (x *Seed) GetRoute() *tidemarkpb.Route {
 func (x *Seed) GetAddresses() []*tidemarkpb.NodeAddress {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Seed) GetRecoveries() []*recoverypb.Plan {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -2277,6 +2313,7 @@ type ServiceRequest struct {
 	// The node whose record to read linearizably.
 	ReadNodeId         uint32 `protobuf:"varint,30,opt,name=read_node_id,json=readNodeId,proto3" json:"read_node_id,omitempty"`
 	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
+	FinishRecovery     bool   `protobuf:"varint,45,opt,name=finish_recovery,json=finishRecovery,proto3" json:"finish_recovery,omitempty"`
 	// Only confirm the records with a write.
 	ReadSequence bool `protobuf:"varint,40,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// Fences the other field. With read_setting it is only checked, and alone it is only recorded.
@@ -2402,6 +2439,13 @@ func (x *ServiceRequest) GetReadNodeId() uint32 {
 func (x *ServiceRequest) GetGetErasureEvidence() bool {
 	if x != nil {
 		return x.GetErasureEvidence
+	}
+	return false
+}
+
+func (x *ServiceRequest) GetFinishRecovery() bool {
+	if x != nil {
+		return x.FinishRecovery
 	}
 	return false
 }
@@ -2901,7 +2945,7 @@ var File_internal_directory_directorypb_directory_proto protoreflect.FileDescrip
 
 const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	".internal/directory/directorypb/directory.proto\x12\x15tidemark.directory.v1\x1a\x1aapi/tidemarkpb/fleet.proto\x1a\x17api/tidemarkpb/kv.proto\"\x84\x01\n" +
+	".internal/directory/directorypb/directory.proto\x12\x15tidemark.directory.v1\x1a\x1aapi/tidemarkpb/fleet.proto\x1a\x17api/tidemarkpb/kv.proto\x1a+internal/recovery/recoverypb/recovery.proto\"\x84\x01\n" +
 	"\bFounding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
@@ -2947,7 +2991,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xca\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe0\x03\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -2957,7 +3001,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12S\n" +
-	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12\x14\n" +
+	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12%\n" +
+	"\x0erecovery_count\x18- \x01(\rR\rrecoveryCount\x126\n" +
+	"\x17finished_recovery_count\x18. \x01(\rR\x15finishedRecoveryCount\x125\n" +
+	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeId\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epochJ\x04\bG\x10H\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
@@ -2986,10 +3033,13 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"h\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa4\x01\n" +
 	"\x04Seed\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x126\n" +
-	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\"w\n" +
+	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\x12:\n" +
+	"\n" +
+	"recoveries\x18- \x03(\v2\x1a.tidemark.recovery.v1.PlanR\n" +
+	"recoveries\"w\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3094,7 +3144,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestamp\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x90\x06\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xb9\x06\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -3112,7 +3162,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x12 \n" +
 	"\fread_node_id\x18\x1e \x01(\rR\n" +
 	"readNodeId\x120\n" +
-	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12#\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12'\n" +
+	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
 	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\x81\x06\n" +
 	"\x0fServiceResponse\x12(\n" +
@@ -3220,12 +3271,13 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*tidemarkpb.Fence)(nil),               // 39: tidemark.v1.Fence
 	(*tidemarkpb.Route)(nil),               // 40: tidemark.v1.Route
 	(*tidemarkpb.NodeAddress)(nil),         // 41: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 42: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 43: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 44: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 45: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 46: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 47: tidemark.v1.DrainNodeRequest
+	(*recoverypb.Plan)(nil),                // 42: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 43: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 44: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 45: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 46: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 47: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 48: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
@@ -3248,54 +3300,55 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	10, // 17: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
 	40, // 18: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
 	41, // 19: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	16, // 20: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	19, // 21: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
-	6,  // 22: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	18, // 23: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	38, // 24: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	21, // 25: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	20, // 26: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	22, // 27: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	6,  // 28: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	5,  // 29: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	6,  // 30: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	25, // 31: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	4,  // 32: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	6,  // 33: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	6,  // 34: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	21, // 35: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	27, // 36: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	26, // 37: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	8,  // 38: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	23, // 39: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 40: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	29, // 41: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	42, // 42: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	43, // 43: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	44, // 44: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	12, // 45: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	45, // 46: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	16, // 47: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	28, // 48: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	46, // 49: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	18, // 50: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	20, // 51: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 52: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 53: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	24, // 54: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	39, // 55: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	26, // 56: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	20, // 57: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	32, // 58: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	33, // 59: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	47, // 60: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	45, // 61: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	18, // 62: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	42, // 20: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	16, // 21: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	19, // 22: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
+	6,  // 23: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	18, // 24: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	38, // 25: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	21, // 26: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	20, // 27: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	22, // 28: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	6,  // 29: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 30: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	6,  // 31: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	25, // 32: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 33: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	6,  // 34: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 35: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	21, // 36: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	27, // 37: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	26, // 38: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	8,  // 39: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	23, // 40: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 41: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	29, // 42: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	43, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	44, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	45, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	12, // 46: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	46, // 47: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	16, // 48: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	28, // 49: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	47, // 50: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	18, // 51: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	20, // 52: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 53: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 54: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	24, // 55: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	39, // 56: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	26, // 57: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	20, // 58: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	32, // 59: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	33, // 60: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	48, // 61: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	46, // 62: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	18, // 63: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }

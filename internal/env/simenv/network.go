@@ -136,6 +136,7 @@ type Transport struct {
 	process     *Process
 	node        identity.NodeID
 	address     string
+	clusterID   identity.ClusterID
 	clock       *hlc.Clock
 	handlers    [transport.ChannelCount]transport.Handler
 	subscribers []func(identity.NodeID)
@@ -176,6 +177,9 @@ func (process *Process) NewTransport(node identity.NodeID, address string, clock
 	process.world.transports[node] = process.transport
 	return process.transport
 }
+
+// SetClusterID makes the transport refuse those with another ID, as the handshake does. The default is zero.
+func (network *Transport) SetClusterID(id identity.ClusterID) { network.clusterID = id }
 
 // Reattach makes the process receive its node's messages again, in place of a later process of that node.
 // Its peers adopt it as the latest boot, as they do over TCP.
@@ -316,7 +320,7 @@ func (network *Transport) handleArrival(outgoing *message, timestamp hlc.Timesta
 	world := network.process.world
 	switch target := world.transports[outgoing.to]; {
 	case target != nil && target.process.isPoweredOff:
-	case target == nil || target.process.isDead:
+	case target == nil || target.process.isDead || target.clusterID != network.clusterID:
 		world.transmit(outgoing.to, network.node, true, func() { network.postDisconnect(outgoing.to) })
 	default:
 		target.peers[network.node] = struct{}{}

@@ -4,6 +4,7 @@ package recoverypb
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -74,13 +75,21 @@ func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
 	return shards[index]
 }
 
-// GetFirstLeaderEntry returns the entry that each leader of the successor has. A replica with an older log is no candidate.
-func (shard *ShardPlan) GetFirstLeaderEntry() *Position {
+// IsDiscarded reports whether the shard with id and start is a predecessor's that the successor lacks. A kept log can still
+// split it off. plan may be nil.
+func (plan *Plan) IsDiscarded(id identity.ShardID, start []byte) bool {
+	return uint64(id) < plan.GetNextShardId() && plan.FindShard(&pb.ShardDescriptor{Id: uint64(id), Start: start}) == nil
+}
+
+// GetFirstLeaderEntry returns the entry that each leader of descriptor's shard has in the successor, or nil. A replica with an
+// older log is no candidate. plan may be nil.
+func (plan *Plan) GetFirstLeaderEntry(descriptor *pb.ShardDescriptor) *Position {
+	shard := plan.FindShard(descriptor)
 	switch {
-	case shard == nil:
+	case descriptor.Id >= plan.GetNextShardId():
 		return nil
-	case shard.LastEntry == nil:
-		return &Position{Term: ^uint64(0)}
+	case shard.GetLastEntry() == nil:
+		return &Position{Term: math.MaxUint64}
 	case shard.Split != nil:
 		return &Position{Term: shard.LastEntry.Term, Index: shard.LastEntry.Index + 1}
 	}

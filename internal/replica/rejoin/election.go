@@ -43,7 +43,7 @@ func (machine *Machine) joinRecoveryElection(view *View, incarnation Incarnation
 
 func (machine *Machine) handleNomination(view *View, nomination Nomination) []Action {
 	self := findParticipant(nomination.Participants, machine.id)
-	if self == nil || self.Incarnation != machine.incarnation ||
+	if self == nil || self.Incarnation != machine.incarnation || view.IsBehindRecovery ||
 		view.Term > nomination.HighestTerm || view.Leader == machine.id || !isVoter(view.Voters, machine.id) {
 		return nil
 	}

@@ -87,6 +87,10 @@ type View struct {
 	Leader identity.ReplicaID
 	// HasLostData is true if the node has recorded a loss that may affect this replica.
 	HasLostData bool
+	// Excluded has the voters whose nodes were left in a predecessor of the cluster. They have acknowledged nothing in this one.
+	Excluded []identity.ReplicaID
+	// IsBehindRecovery is true if the log lacks entries that the cluster has inherited from its predecessor.
+	IsBehindRecovery bool
 	// IsPreferred is a total order of the replicas that all of them agree on.
 	IsPreferred func(left, right identity.ReplicaID) bool
 }

@@ -86,7 +86,7 @@ func (machine *Machine) nominateCandidate(view *View, statuses []Status) []Actio
 	isPermitted := machine.isPermitted(view, statuses)
 	for _, member := range view.Voters.Replicas {
 		participant, status := Participant{ID: member.GetReplicaID()}, findStatus(statuses, member.GetReplicaID())
-		if !member.IsVoter() || status == nil && !isPermitted {
+		if !member.IsVoter() || status == nil && !isPermitted && !slices.Contains(view.Excluded, participant.ID) {
 			continue
 		}
 		if status != nil {

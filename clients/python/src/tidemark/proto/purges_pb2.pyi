@@ -25,6 +25,7 @@ class ErasureDelayReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERASURE_DELAY_REASON_CONFIRMATION: _ClassVar[ErasureDelayReason]
     ERASURE_DELAY_REASON_RESTORED_DISK: _ClassVar[ErasureDelayReason]
     ERASURE_DELAY_REASON_RECOVERY: _ClassVar[ErasureDelayReason]
+    ERASURE_DELAY_REASON_UNFINISHED_RECOVERY: _ClassVar[ErasureDelayReason]
 PURGE_STATE_UNSPECIFIED: PurgeState
 PURGE_STATE_COMMITTED: PurgeState
 PURGE_STATE_ERASED: PurgeState
@@ -38,6 +39,7 @@ ERASURE_DELAY_REASON_COMPACTION: ErasureDelayReason
 ERASURE_DELAY_REASON_CONFIRMATION: ErasureDelayReason
 ERASURE_DELAY_REASON_RESTORED_DISK: ErasureDelayReason
 ERASURE_DELAY_REASON_RECOVERY: ErasureDelayReason
+ERASURE_DELAY_REASON_UNFINISHED_RECOVERY: ErasureDelayReason
 
 class Purge(_message.Message):
     __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids")

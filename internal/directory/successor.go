@@ -1,0 +1,148 @@
+package directory
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/statefile"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery"
+)
+
+// A successor inherits the rows of the directory shard, which may be older or newer than its data shards. Its nodes drop
+// their copies of the records and start from the plan, and its first service makes the rows agree with that plan.
+
+// GetRecoveries returns the plans that led to the cluster. It may run on any goroutine.
+func (directory *Directory) GetRecoveries() recovery.History { return directory.options.Recoveries }
+
+// IsRecoveryUnfinished reports whether this node's records lack the FinishRecovery of the last recovery.
+func (directory *Directory) IsRecoveryUnfinished() bool {
+	return directory.catalog.isRecoveryUnfinished(directory.options.Recoveries)
+}
+
+func (catalog *catalog) isRecoveryUnfinished(recoveries recovery.History) bool {
+	return int(catalog.getCluster().GetFinishedRecoveryCount()) < len(recoveries)
+}
+
+// FinishRecovery records the operator's statement that no disk of a predecessor exists, and that its interrupted purges are settled.
+func (directory *Directory) FinishRecovery(done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{FinishRecovery: true}, done)
+}
+
+func (transaction *transaction) finishRecovery(recoveries recovery.History) *pb.Error {
+	firstNodeID := transaction.getCluster().FirstSuccessorNodeId
+	for _, node := range transaction.listNodes() {
+		if id := identity.NodeID(node.Id); node.Id < firstNodeID && recoveries.GetLastPlan().FindMember(id) == nil && !node.IsErased {
+			edited := transaction.editNode(id)
+			edited.IsErased = true
+			transaction.endRegression(edited)
+		}
+	}
+	transaction.editCluster().FinishedRecoveryCount = uint32(len(recoveries))
+	return nil
+}
+
+// makePlanRecords returns what a node knows before the successor's directory has answered it.
+func makePlanRecords(plan *recovery.Plan) (records []*directorypb.Record) {
+	for _, member := range plan.Members {
+		node := &directorypb.NodeRecord{Id: member.NodeId, Address: member.Address, MaxVersion: initialVersion}
+		records = append(records, &directorypb.Record{Node: node})
+	}
+	for _, planned := range plan.Shards {
+		records = append(records, &directorypb.Record{Shard: planned.Shard})
+	}
+	return records
+}
+
+// isPlanAdopted reports whether records, the rows of the directory shard, are those of the successor already.
+func isPlanAdopted(records []*directorypb.Record, recoveries recovery.History) bool {
+	return len(recoveries) == 0 || slices.ContainsFunc(records, func(record *directorypb.Record) bool {
+		return int(record.Cluster.GetRecoveryCount()) == len(recoveries)
+	})
+}
+
+// removeDiscardedShards returns records without the shards that plan lacks, and the keys of those.
+func removeDiscardedShards(records []*directorypb.Record, plan *recovery.Plan) (kept []*directorypb.Record, discardedKeys []recordKey) {
+	for _, record := range records {
+		if record.Shard != nil && plan.FindShard(record.Shard) == nil {
+			discardedKeys = append(discardedKeys, getRecordKey(record))
+		} else {
+			kept = append(kept, record)
+		}
+	}
+	return kept, discardedKeys
+}
+
+// adoptPlan stores the plan's descriptors, and leaves only its members in the cluster. The replicas of the others are then repaired.
+func (transaction *transaction) adoptPlan(recoveries recovery.History) {
+	plan := recoveries.GetLastPlan()
+	for _, record := range makePlanRecords(plan) {
+		if stored := transaction.get(getRecordKey(record)); stored == nil || !proto.Equal(stored.Shard, record.Shard) {
+			transaction.put(record)
+		}
+		for _, member := range record.Shard.GetReplicas() {
+			if transaction.getNode(member.GetNode()) == nil {
+				transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{Id: uint32(member.GetNode())}})
+			}
+		}
+	}
+	for _, node := range transaction.listNodes() {
+		if id := identity.NodeID(node.Id); plan.FindMember(id) == nil && !node.IsErased {
+			transaction.editNode(id).State = pb.NodeState_NODE_STATE_DESTROYED
+		}
+	}
+	cluster := transaction.editCluster()
+	cluster.RecoveryCount = uint32(len(recoveries))
+	cluster.NextNodeId, cluster.NextShardId = max(cluster.NextNodeId, plan.NextNodeId), max(cluster.NextShardId, plan.NextShardId)
+	cluster.FirstSuccessorNodeId = cluster.NextNodeId
+}
+
+// DescribeRecords adds the nodes and shards that this node knows to report.
+func (directory *Directory) DescribeRecords(report *recovery.Report) {
+	directory.catalog.describeRecords(report)
+}
+
+// DescribeCacheFile is DescribeRecords for a node that is not running. It blocks on I/O.
+func DescribeCacheFile(fileSystem env.FS, dataDirectory string, report *recovery.Report) error {
+	var cached directorypb.CacheFile
+	err := locateCacheFile(fileSystem, dataDirectory).ReadMessage(&cached)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+		return err
+	}
+	switch {
+	case cached.ClusterId == report.GetClusterID():
+	case report.Plan != nil:
+		cached.Records = makePlanRecords(report.Plan)
+	case cached.ClusterId != 0:
+		cached.Records = nil
+	}
+	records := newCatalog()
+	for _, record := range cached.Records {
+		records.put(record)
+	}
+	records.describeRecords(report)
+	return nil
+}
+
+func (catalog *catalog) describeRecords(report *recovery.Report) {
+	report.NextNodeId, report.NextShardId = catalog.getCluster().GetNextNodeId(), catalog.getCluster().GetNextShardId()
+	for _, node := range catalog.listNodes() {
+		if !IsRemoved(node) {
+			report.Peers = append(report.Peers, &pb.NodeAddress{NodeId: node.Id, Address: node.Address})
+		}
+	}
+	for _, id := range catalog.shardIDs {
+		report.Routes = append(report.Routes, catalog.getShard(id))
+	}
+}
+
+// ReplaceCacheFile replaces the predecessor's records by those of plan. It blocks on I/O.
+func ReplaceCacheFile(fileSystem env.FS, dataDirectory string, plan *recovery.Plan) error {
+	return locateCacheFile(fileSystem, dataDirectory).WriteMessage(&directorypb.CacheFile{ClusterId: plan.SuccessorId, Records: makePlanRecords(plan)})
+}
