@@ -2,7 +2,6 @@ package tidemark_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/wilvane/tidemark/internal/local"
 )
 
 type kubernetesProbe struct {
@@ -63,16 +64,16 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 		require.NoError(t, err, output)
 	}
 
-	listeners, addresses := make([]net.Listener, podCount), make([]string, podCount)
+	reserved, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: podCount}) // It only reserves the ports.
+	require.NoError(t, err)
+	addresses := make([]string, podCount)
 	replacements := []string{"/etc/tidemark/certs", certsDirectory, "$(POD_ZONE)", ""}
 	for index := range podCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners[index], addresses[index] = listener, fmt.Sprint("localhost:", listener.Addr().(*net.TCPAddr).Port)
+		addresses[index] = strings.Replace(reserved.Nodes[index].Address, "127.0.0.1", "localhost", 1)
 		replacements = append(replacements, fmt.Sprintf("tidemark-%d.tidemark.tidemark.svc:7420", index), addresses[index])
 	}
 	expandArguments := func(index int, arguments []string, volumeDirectory string) (expanded []string) {
-		replacer := strings.NewReplacer(append([]string{"0.0.0.0:7420", listeners[index].Addr().String(),
+		replacer := strings.NewReplacer(append([]string{"0.0.0.0:7420", reserved.Nodes[index].Address,
 			"localhost:7420", addresses[index], "/var/lib/tidemark", volumeDirectory}, replacements...)...)
 		for _, argument := range arguments {
 			expanded = append(expanded, replacer.Replace(strings.ReplaceAll(argument, "$(POD_NAME)", fmt.Sprint("tidemark-", index))))
@@ -86,7 +87,6 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 		}, time.Minute, 100*time.Millisecond)
 	}
 	for index := range podCount {
-		require.NoError(t, listeners[index].Close())
 		pod := exec.CommandContext(t.Context(), binary, append(expandArguments(index, container.Args, t.TempDir()), "--memory=256MiB")...)
 		pod.Stderr = t.Output()
 		require.NoError(t, pod.Start())

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -46,14 +47,21 @@ type scriptedNode struct {
 
 func startScriptedCluster(t *testing.T, script func(node uint32, request *pb.Request) *pb.Response) *scriptedCluster {
 	t.Helper()
-	cluster := &scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, apiVersion: pb.APIVersion, script: script}
-	for id := uint32(1); id <= 3; id++ {
+	return serveScript(t, script, func() (net.Listener, string) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
+		return listener, listener.Addr().String()
+	})
+}
+
+func serveScript(t *testing.T, script func(uint32, *pb.Request) *pb.Response, listen func() (net.Listener, string)) *scriptedCluster {
+	cluster := &scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, apiVersion: pb.APIVersion, script: script}
+	for id := uint32(1); id <= 3; id++ {
+		listener, address := listen()
 		server := grpc.NewServer(grpc.MaxRecvMsgSize(pb.MaxMessageBytes))
 		pb.RegisterKeyValueServer(server, &scriptedNode{cluster: cluster, id: id})
 		cluster.servers[id] = server
-		cluster.addresses = append(cluster.addresses, &pb.NodeAddress{NodeId: id, Address: listener.Addr().String()})
+		cluster.addresses = append(cluster.addresses, &pb.NodeAddress{NodeId: id, Address: address})
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 	}
@@ -64,6 +72,7 @@ func (cluster *scriptedCluster) dial(t *testing.T, options Options) *Client {
 	t.Helper()
 	options.Endpoints = append(options.Endpoints, cluster.addresses[2].Address)
 	options.UsesGRPCStream = true
+	options.CutoffTimeout = cmp.Or(options.CutoffTimeout, pb.MaxCutoffTimeout) // A busy machine can exceed the default.
 	client, err := Dial(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

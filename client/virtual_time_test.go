@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -33,22 +34,19 @@ type virtualCluster struct {
 }
 
 func startVirtualCluster(t *testing.T, script func(node uint32, request *pb.Request) *pb.Response) virtualCluster {
-	cluster := virtualCluster{&scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, script: script}, map[string]*bufconn.Listener{}}
-	for id := uint32(1); id <= 3; id++ {
-		address, listener, server := fmt.Sprintf("node%d.invalid:7400", id), bufconn.Listen(1<<20), grpc.NewServer()
-		pb.RegisterKeyValueServer(server, &scriptedNode{cluster: cluster.scriptedCluster, id: id})
-		cluster.servers[id], cluster.listeners[address] = server, listener
-		cluster.addresses = append(cluster.addresses, &pb.NodeAddress{NodeId: id, Address: address})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-	}
-	return cluster
+	listeners := map[string]*bufconn.Listener{}
+	return virtualCluster{serveScript(t, script, func() (net.Listener, string) {
+		address := fmt.Sprintf("node%d.invalid:7400", len(listeners)+1)
+		listeners[address] = bufconn.Listen(1 << 20)
+		return listeners[address], address
+	}), listeners}
 }
 
 func (cluster virtualCluster) dial(t *testing.T, options Options) *Client {
 	options.DialOptions = append(options.DialOptions, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		return cluster.listeners[address].DialContext(ctx)
 	}))
+	options.CutoffTimeout = cmp.Or(options.CutoffTimeout, DefaultCutoffTimeout)
 	return cluster.scriptedCluster.dial(t, options)
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -155,8 +156,13 @@ func newTestConfig() Config {
 	return config
 }
 
+// In real time, a checker on a busy machine would drop tenants.
 func TestCorrectDatabasePassesTwice(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, testCorrectDatabase)
+}
+
+func testCorrectDatabase(t *testing.T) {
 	database := &memoryDatabase{unknownOutcomePeriod: 100}
 	for range 2 {
 		check := runUntil(t, database, newTestConfig(), func(check Check) bool { return check.TieCount > 20 && check.UnknownWriteCount > 20 })
@@ -199,8 +205,9 @@ func (database *stallingDatabase) StartWrite(ctx context.Context, write *Write, 
 	database.memoryDatabase.StartWrite(ctx, write, done)
 }
 
-func TestRunMeasuresLatencyFromTheScheduledStart(t *testing.T) {
-	t.Parallel()
+func TestRunMeasuresLatencyFromTheScheduledStart(t *testing.T) { synctest.Test(t, testStalledRun) }
+
+func testStalledRun(t *testing.T) {
 	config := NewConfig()
 	config.TenantCount, config.Rate = 20, 1000
 	progressCount := 0
