@@ -143,10 +143,11 @@ func (golden *goldenCluster) checkAnswers(t *testing.T, cluster *local.Cluster) 
 	}
 	require.Contains(t, runner.requireExit(exitInvalidInput, "get", "row/erased/1", "--at", golden.ErasedCommit).stderr, "GC threshold")
 
-	// A hold lasts seven days at most, so an older archive shows that it expires.
+	// A hold lasts until the nodes have run for its duration, at any date. Only format version 1, which
+	// has no legal holds, stores no remaining duration, so its hold ends at its expiration.
 	settings, err := pb.NewPurgesClient(connection).GetSettings(t.Context(), &pb.GetPurgeSettingsRequest{})
 	require.NoError(t, err)
-	if remaining := time.Until(time.Unix(0, golden.HoldExpiration)); remaining > time.Minute {
+	if remaining := time.Until(time.Unix(0, golden.HoldExpiration)); remaining > time.Minute || len(golden.LegalHolds) > 0 {
 		require.Len(t, settings.Holds, 1+len(golden.LegalHolds))
 		require.Equal(t, golden.HoldTimestamp, settings.Holds[0].Timestamp)
 	} else if remaining < -time.Minute {
