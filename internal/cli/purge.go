@@ -368,7 +368,8 @@ func newPurgeWaitCommand(app *app) *cobra.Command {
 			return app.printPurge(command.Context(), purge, requiresEmpty)
 		},
 	}
-	command.Flags().BoolVar(&requiresEmpty, "require-empty", false, "after the erasure, fail if the spans or keys hold newer rows or cannot be read")
+	command.Flags().BoolVar(&requiresEmpty, "require-empty", false,
+		"after the erasure, fail if the spans or keys hold newer rows or cannot be read")
 	return command
 }
 

@@ -63,7 +63,8 @@ func TestReceiptShowsOnlyTheKeysThatTheUserMayAccess(t *testing.T) {
 	require.Equal(t, "app", runJSON[purgeRecord](user, "purge", "status", "own").Principal)
 	require.Equal(t, exitPermissionDenied, user.runNamedDeletes("denied", "", "chat/1").exitCode)
 
-	require.Equal(t, exitSuccess, cluster.runNamedDeletes("mixed", "{\"op\":\"delete_range\",\"prefix\":\"chat/a/\"}\n", "chat/1", "secret/1").exitCode)
+	rangeDelete := "{\"op\":\"delete_range\",\"prefix\":\"chat/a/\"}\n"
+	require.Equal(t, exitSuccess, cluster.runNamedDeletes("mixed", rangeDelete, "chat/1", "secret/1").exitCode)
 	require.Equal(t, exitSuccess, cluster.runNamedDeletes("secret-name", "", "chat/2", "secret/2").exitCode)
 	require.Equal(t, []receiptKeyRecord{{Key: "chat/1"}}, runJSON[purgeRecord](user, "purge", "status", "mixed").Keys)
 	user.requireExit(exitPermissionDenied, "purge", "status", "secret-name")
