@@ -35,7 +35,7 @@ func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 func (job *job) sendWrite(original *pb.WriteRequest, cutoff, idTimestamp uint64, respond Responder) {
 	coordinator, startTime := job.coordinator, job.getTime()
 	write := &pb.WriteRequest{
-		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence,
+		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence, AfterTimestamp: original.AfterTimestamp,
 		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
 		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition, SealChange: original.SealChange,
 	}

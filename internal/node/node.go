@@ -82,9 +82,7 @@ type Node struct {
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and DirectoryRoutes the directory shard.
 	Routes, DirectoryRoutes *routing.Cache
-
-	clock    *hlc.Clock
-	recovery recovery.NodeState
+	recovery                recovery.NodeState
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -94,7 +92,7 @@ func Start(config Config) (*Node, error) {
 	}
 	nodeID := config.Identity.NodeID
 	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
-	node := &Node{Loop: config.Loop, clock: config.Clock, recovery: config.Recovery, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
+	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
@@ -178,11 +176,6 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
-	if after := request.Write.GetAfterTimestamp(); after != 0 {
-		// Peer frames carry the clock to the write's leader. The field is not logged.
-		node.clock.Observe(hlc.Timestamp(after))
-		request.Write.AfterTimestamp = 0
-	}
 	if request.Write.IsPurge() {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {

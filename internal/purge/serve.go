@@ -89,7 +89,7 @@ func (service *Service) admitPurge(write *pb.WriteRequest, respond store.Respond
 
 func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
 	return &pb.WriteRequest{
-		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff,
+		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff, AfterTimestamp: write.AfterTimestamp,
 		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
 	}
 }

@@ -34,6 +34,8 @@ type proposer struct {
 	// readTimestamp is such a timestamp of a read. An entry that is logged only for it does not follow the clock: the shards of a
 	// latest scan would overtake each other, and every scan would need another entry.
 	readTimestamp hlc.Timestamp
+	// afterTimestamp is the highest after_timestamp of a write. Commands are stamped above it.
+	afterTimestamp hlc.Timestamp
 
 	// unapplied holds the batched and proposed writes.
 	unapplied sequenceSet
@@ -103,7 +105,7 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 	}
 	proposer.unapplied.addID(id)
 	previousSize := proposer.batch.GetSize()
-	proposer.batch.AddWrite(request)
+	proposer.addWrite(request)
 	if proposer.batch.GetSize()-previousSize >= maxBatchBytes {
 		// The answer needs only the ID, and applying may decode a second copy. The original ID may share an allocation with the rest.
 		request = &pb.WriteRequest{Id: &pb.RequestId{
@@ -111,6 +113,14 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		}}
 	}
 	proposer.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
+}
+
+// addWrite adds request to the batch. Its after_timestamp orders the entry, and is not logged.
+func (proposer *proposer) addWrite(request *pb.WriteRequest) {
+	afterTimestamp := request.AfterTimestamp
+	proposer.afterTimestamp, request.AfterTimestamp = max(proposer.afterTimestamp, hlc.Timestamp(afterTimestamp)), 0
+	proposer.batch.AddWrite(request)
+	request.AfterTimestamp = afterTimestamp
 }
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
@@ -238,7 +248,7 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 	host := replica.host
 	count, lowest := len(proposals), max(replica.highestLogTimestamp+1, proposer.requestedTimestamp, proposer.readTimestamp)
 	if count > 0 || proposer.requestedTimestamp > replica.highestLogTimestamp || !replica.leadership.isReady {
-		lowest = max(lowest, host.Clock.GetTimestamp(), host.GetFloor()+1)
+		lowest = max(lowest, host.Clock.GetTimestamp(), host.GetFloor()+1, proposer.afterTimestamp+1)
 	}
 	first := builder.ChooseFirstTimestamp(lowest)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)

@@ -79,6 +79,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	if precondition := write.Precondition; precondition != nil {
 		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
 	}
+	record.AfterTimestamp = write.AfterTimestamp
 	record.SealsSpans = write.Purge.GetSeal()
 	history.writes = append(history.writes, record)
 	history.activeCount++
@@ -159,7 +160,7 @@ func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
 		record.Span, record.Timestamp, record.Replica = checker.NewKeySpan(string(get.Key)), get.ReadTimestamp, get.ReplicaNodeId
 	} else {
 		record.Span, record.Timestamp, record.Replica = convertSpan(scan.Span), scan.ReadTimestamp, scan.ReplicaNodeId
-		record.IsReverse = scan.Reverse
+		record.IsReverse, record.IsStrict = scan.Reverse, scan.Strict && scan.ReadTimestamp == 0
 	}
 	record.IsLatest = record.Timestamp == 0
 	history.activeCount++

@@ -9,72 +9,13 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func (scenario *scenario) setAllClockOffsets(offset time.Duration) {
 	for _, machine := range scenario.machines {
 		machine.setClockOffset(offset)
-	}
-}
-
-// The first shard reports its timestamp before both puts, and the second one after them. The second
-// leader stamps its put before it hears that a read has moved the first shard ahead.
-func TestLatestScanThatHasALaterPutHasTheEarlierOne(t *testing.T) {
-	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-		t, firstLeader, secondLeader := scenario.t, scenario.machines[1], scenario.machines[2]
-		scenario.world.AddInterceptor(func(_, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
-			switch {
-			case to != secondLeader.id:
-				return 0, false
-			case decodeShardRequest(channel, payload).GetGetReadTimestamp():
-				return 100 * time.Millisecond, false
-			}
-			return 30 * time.Millisecond, false
-		})
-		var response *pb.Response
-		gateway.process.Post(func() { gateway.node.Serve(newFullScan(0), func(result *pb.Response) { response = result }) })
-		scenario.runFor(10 * time.Millisecond)
-		ahead := hlc.FromTime(scenario.world.GetWallTime().Add(maxClockOffset * 9 / 10))
-		require.Nil(t, scenario.serveOnGateway(firstLeader, &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(ahead)}}).Error)
-		scenario.servePut(firstLeader, 1)
-		laterCommit := scenario.servePut(secondLeader, 9)
-		require.True(t, scenario.runUntil(func() bool { return response != nil }, time.Second))
-		require.Nil(t, response.Error)
-		require.GreaterOrEqual(t, response.Scan.ReadTimestamp, laterCommit)
-		assert.EqualValues(knownbug.ExpectFailure(t, "known-scan-order"), 2, response.Scan.RowCount)
-	})
-}
-
-// The nodes of the later write hear nothing from the first leader, nor from those that do, before they stamp it.
-func TestWriteCommitsAboveItsAfterTimestamp(t *testing.T) {
-	for name, machineIndex := range map[string]int{"on the leader": 2, "forwarded": 4} {
-		t.Run(name, func(t *testing.T) {
-			runNamedScenario(t, func(scenario *scenario, _ *machine) {
-				t, firstLeader, target := scenario.t, scenario.machines[1], scenario.machines[machineIndex]
-				isDelayed := func(node identity.NodeID) bool { return node == target.id || node == scenario.machines[2].id }
-				scenario.servePut(target, 9)
-				scenario.world.AddInterceptor(func(from, to identity.NodeID, _ transport.Channel, _ []byte) (time.Duration, bool) {
-					if isDelayed(to) && !isDelayed(from) {
-						return 50 * time.Millisecond, false
-					}
-					return 0, false
-				})
-				ahead := hlc.FromTime(scenario.world.GetWallTime().Add(maxClockOffset * 9 / 10))
-				require.Nil(t, scenario.serveOnGateway(firstLeader, &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(ahead)}}).Error)
-				earlierCommit := scenario.servePut(firstLeader, 1)
-				put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(9)}}, AfterTimestamp: earlierCommit}
-				require.Greater(t, scenario.serveWrite(target, put).Write.GetCommitTimestamp(), earlierCommit)
-
-				put.AfterTimestamp = uint64(hlc.MaxTimestamp)
-				response := scenario.serveWrite(target, put)
-				require.Nil(t, response.Error)
-				require.Less(t, response.Write.CommitTimestamp, uint64(ahead.Add(maxClockOffset)))
-			})
-		})
 	}
 }
 

@@ -82,6 +82,9 @@ func (cluster *cluster) startRandomCall() {
 	if cluster.random.IntN(8) == 0 {
 		source = cutoffFromServer
 	}
+	if cluster.random.IntN(16) == 0 { // More would level the shards' timestamps, which hides a missing rule between shards.
+		write.AfterTimestamp = cluster.history.highestTimestamp
+	}
 	client.runWrite(write, source, func(failure *pb.Error) {
 		// A call right after an acknowledgement tests the guarantees that follow from it.
 		if failure == nil && len(write.Mutations) > 0 && cluster.isFaultPhase() {
@@ -236,6 +239,6 @@ func (cluster *cluster) drawRead() *pb.Request {
 	}
 	return &pb.Request{Scan: &pb.ScanRequest{
 		Span: span, ReadTimestamp: timestamp, ReplicaNodeId: replica,
-		Limit: drawElement[uint32](cluster.random, 0, 0, 3), Reverse: cluster.random.IntN(2) == 0,
+		Limit: drawElement[uint32](cluster.random, 0, 0, 3), Reverse: cluster.random.IntN(2) == 0, Strict: cluster.random.IntN(3) == 0,
 	}}
 }

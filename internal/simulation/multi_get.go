@@ -9,7 +9,7 @@ import (
 )
 
 func (cluster *cluster) drawMultiGet() *pb.MultiGetRequest {
-	request := &pb.MultiGetRequest{}
+	request := &pb.MultiGetRequest{Strict: cluster.random.IntN(3) == 0}
 	for range drawElement(cluster.random, 1, 2, 4, 12) {
 		request.Keys = append(request.Keys, cluster.drawKey())
 	}

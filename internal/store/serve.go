@@ -60,16 +60,9 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	switch {
 	case failure != nil:
 	case !store.isTimestampAllowed(target, timestamp):
-		store.awaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
-			switch {
-			case failure != nil:
-				respond(&pb.Response{Error: failure})
-			case id == identity.DirectoryShardID:
-				store.ServeDirectory(request, respond)
-			default:
-				store.Serve(request, respond)
-			}
-		})
+		store.serveAfterPoll(id, parameter, timestamp, request, respond)
+	case request.Write != nil && !store.isAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
+		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, respond)
 	case request.Write != nil:
 		target.Write(request.Write, respond)
 	case request.Get != nil:
@@ -89,6 +82,20 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	if failure != nil {
 		respond(&pb.Response{Error: failure})
 	}
+}
+
+// serveAfterPoll serves request once timestamp, the value of its parameter, is allowed.
+func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timestamp hlc.Timestamp, request *pb.Request, respond Responder) {
+	store.awaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
+		switch {
+		case failure != nil:
+			respond(&pb.Response{Error: failure})
+		case id == identity.DirectoryShardID:
+			store.ServeDirectory(request, respond)
+		default:
+			store.Serve(request, respond)
+		}
+	})
 }
 
 // getReplica returns the running replica of local, which may be nil.

@@ -15,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
-// A caller's read timestamp or cutoff raises its shard's timestamp. It may lead the clock by the
+// A caller's read timestamp, cutoff or after_timestamp raises its shard's timestamp. It may lead the clock by the
 // maximum offset, or else be one that the cluster has issued on any shard. Callers therefore cannot
 // move the cluster further than that offset ahead, and can use whatever it has returned to them.
 // A node learns what other nodes have issued only when a request needs it, by a poll of all nodes.
@@ -33,7 +33,11 @@ var highestTimestampMethod = rpc.NewMethod[storepb.HighestTimestamp, storepb.Hig
 type timestampState struct {
 	// highestIssued is a lower bound of the highest timestamp that the cluster has issued.
 	highestIssued hlc.Timestamp
-	listNodes     func() []identity.NodeID
+	// issuedOrigin is the highest known issued timestamp, less half of the monotonic time at which it became known.
+	issuedOrigin hlc.Timestamp
+	// afterLimit is the last limit of an after_timestamp. It spares most writes a reading of the clocks.
+	afterLimit hlc.Timestamp
+	listNodes  func() []identity.NodeID
 	// waiters need a poll that starts after their arrival.
 	waiters []timestampWaiter
 	// isPolling is set from the start of a poll until the next one may start.
@@ -54,7 +58,22 @@ func (store *Store) SetNodeLister(listNodes func() []identity.NodeID) {
 
 // ObserveIssuedTimestamp permits requests at timestamp, which a shard has logged.
 func (store *Store) ObserveIssuedTimestamp(timestamp hlc.Timestamp) {
-	store.timestamps.highestIssued = max(store.timestamps.highestIssued, timestamp)
+	state := &store.timestamps
+	if timestamp > state.highestIssued {
+		state.highestIssued = timestamp
+		state.issuedOrigin = max(state.issuedOrigin, timestamp.Add(-store.options.Loop.GetMonotonicTime()/2))
+	}
+}
+
+// isAfterTimestampAllowed reports whether a write may commit above timestamp. While the cluster is ahead of the clocks, each
+// commit exceeds the last poll's result. The limit therefore rises between polls, at half speed, so that the clocks catch up.
+func (store *Store) isAfterTimestampAllowed(target *replica.Replica, timestamp hlc.Timestamp) bool {
+	state := &store.timestamps
+	if timestamp <= max(state.afterLimit, target.GetHighestLogTimestamp()) {
+		return true
+	}
+	state.afterLimit = max(store.getTimestampLimit(), state.issuedOrigin.Add(store.options.Loop.GetMonotonicTime()/2))
+	return timestamp <= state.afterLimit
 }
 
 // getTimestampLimit returns the highest timestamp that is allowed on every local shard.
