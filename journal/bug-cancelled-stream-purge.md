@@ -17,3 +17,5 @@ which the node reads after the cancellation. It then passed 576 of 576 cancellat
 **Test:** That test, with a cancellation, a cancellation after a half-close, and a malformed message. Only the second failed without the fix.
 
 **Cost:** None.
+
+Nodes now [refuse such a purge](required-fences-and-claims.md), so that code and its test are gone.
