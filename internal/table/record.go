@@ -73,7 +73,9 @@ func getRecordSize(data []byte) int {
 	}
 	header := binary.LittleEndian.Uint64(data[8:])
 	size := recordHeaderBytes + int(uint16(header)) + int(header>>32)
-	size += int(header>>16&flagOrigin)*(originBytes/flagOrigin) + int(header>>16&flagID)*(requestIDBytes/flagID)
+	if header>>16&(flagOrigin|flagID) != 0 {
+		size += int(header>>16&flagOrigin)*(originBytes/flagOrigin) + int(header>>16&flagID)*(requestIDBytes/flagID)
+	}
 	if size > len(data) {
 		return 0
 	}
