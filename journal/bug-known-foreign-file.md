@@ -1,6 +1,6 @@
 # A node served the log of another cluster
 
-State: partly fixed
+State: fixed
 
 The journal admitted it, and a model tester of the operator's tools reproduced it: with one log segment of another cluster, a node returned that cluster's rows.
 
@@ -12,12 +12,17 @@ a last segment without an owner, which covers a whole directory of 0.1.0. The di
 
 A manifest or segment of an earlier release names no owner, but each replica ID in it contains its node. The upgrade refuses one of another node ID.
 
-**The rest cannot be fixed.** It is a file of the same node ID in another cluster that was swapped in before the upgrade, or a table of 0.1.0 swapped for another with its number.
-No byte of such a file is derived from the cluster's ID, and no byte of such a table from its node or its manifest. So for each swapped file there is a history in which this node wrote the
-same bytes, and in which it must open them. The lineage in a segment's header does not help: it is random, and names no parent after a reboot. A check of plausibility would catch some swaps, but only the peers can tell the two histories apart: `tidemark verify`, a step of the upgrade,
-shows whether the replicas' rows differ. A compaction gives the table an ID.
+**The second fix.** Two cases remained: a file of the same node ID in another cluster that was swapped in before the upgrade, and a table of 0.1.0 swapped for another with its number.
+No byte of such a file is derived from the cluster's ID, so only the peers can tell. A node that adopts files without an owner, or finds a table without an ID, now serves no client of
+a shard until every voter has the same rows. The leader reads each replica once, in pages with timestamps of their own. A compaction gives every table an ID, so this happens once.
+
+My first version needed only a majority, and skipped the voters that did not answer. A test with a longer foreign log refuted it: that node could win the election and replicate its last entries, and
+the others would then agree. With foreign tables too, it sent snapshots that replaced their replicas. An adopted replica now sends none until a majority has matched it.
+
+**Limits.** A shard with one voter has nothing to compare with: for each swapped file there is a history in which this node wrote the same bytes. Files that an earlier upgrade has adopted are not compared again.
 
 **Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade`, `TestCacheOfAnotherClusterRemovesNoReplica`, `TestUpgradeRefusesASegmentOfAnotherNode`
-and `TestUpgradeRefusesAManifestOfAnotherNode`. `TestUpgradeAcceptsASegmentInOneClusterOnly` is expected to fail.
+and `TestUpgradeRefusesAManifestOfAnotherNode`. The second fix has `TestClusterServesNoRowOfAnAdoptedForeignFile`, `TestLeaderWithForeignFilesReplacesNoReplica`,
+`TestUpgradedShardWaitsForEveryVoter` and `TestUpgradedClusterServesOnlyIfItsReplicasAreEqual`.
 
 **Cost.** Version 2 of the segment header has 12 more bytes. If the log is corrupt within the segments of an earlier release, [all of it counts as corrupt](bug-upgraded-log-corruption.md).

@@ -10,7 +10,8 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// maxSteppedEntryCount is how many entries a lookup passes before it seeks to its next key.
+// maxSteppedEntryCount is how many entries a lookup passes before it seeks to its next key. Each seek
+// halves that number, and each key that is reached without one doubles it.
 const maxSteppedEntryCount = 16
 
 // KeyState is what a load compares a row with.
@@ -132,24 +133,31 @@ type keyJoin struct {
 // readSource reads a cursor that was opened on hull, and closes it. source is its table, or nil for a write buffer.
 func (join *keyJoin) readSource(cursor entryCursor, source *table.Table) error {
 	defer cursor.Close()
-	keys, index, steppedCount := join.keys, 0, 0
+	keys, index, steppedCount, stepLimit, hasSought := join.keys, 0, 0, maxSteppedEntryCount, false
+	resetSteps := func() {
+		if !hasSought {
+			stepLimit = min(2*stepLimit+1, maxSteppedEntryCount)
+		}
+		steppedCount, hasSought = 0, false
+	}
 	for entry := cursor.Next(); entry != nil && index < len(keys); {
 		switch order := bytes.Compare(entry.Key, keys[index]); {
 		case order > 0:
 			index += findKeyIndex(keys[index:], entry.Key)
-			steppedCount = 0
+			resetSteps()
 		case order == 0:
 			if !join.visit(index, entry) {
 				index++
 			}
-			entry, steppedCount = cursor.Next(), 0
-		case steppedCount < maxSteppedEntryCount:
+			entry = cursor.Next()
+			resetSteps()
+		case steppedCount < stepLimit:
 			entry, steppedCount = cursor.Next(), steppedCount+1
 		case source != nil && !source.MayContainKey(keys[index]):
 			index++
 		default:
 			cursor.SeekSpan(keyspan.Span{Start: keys[index], End: join.hull.End})
-			entry = cursor.Next()
+			entry, stepLimit, hasSought = cursor.Next(), stepLimit/2, true
 			if source != nil && entry != nil && !bytes.Equal(entry.Key, keys[index]) {
 				if err := source.LoadFilter(keys[index], join.readMode); err != nil {
 					return err

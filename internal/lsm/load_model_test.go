@@ -188,7 +188,9 @@ func (model *model) isKeptByLoad(stored *table.Entry, watermark hlc.Timestamp) b
 		return false
 	}
 	if stored.IsDelete {
-		return slices.ContainsFunc(model.loads.jobs, func(job modelJob) bool { return job.asOf < stored.Timestamp && watermark <= job.endThreshold })
+		return slices.ContainsFunc(model.loads.jobs, func(job modelJob) bool {
+			return job.asOf < stored.Timestamp && watermark <= job.endThreshold
+		})
 	}
 	visible := model.reference.getVisibleVersion(string(stored.Key), watermark)
 	return !stored.IsLoaded() && slices.ContainsFunc(model.reference.versions[string(stored.Key)], func(version table.Entry) bool {

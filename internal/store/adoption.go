@@ -67,7 +67,9 @@ type comparisonAttempt struct {
 // openAdoptionCheck starts or resumes the check. It runs before the owner files are written.
 func (store *Store) openAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Recovered) error {
 	options, path := &store.options, filepath.Join(store.options.DataDirectory, adoptionFileName)
-	hasUnownedTable := slices.ContainsFunc(recovered, func(found lsm.Recovered) bool { return found.Err == nil && found.Tree.HasTableWithoutID() })
+	hasUnownedTable := slices.ContainsFunc(recovered, func(found lsm.Recovered) bool {
+		return found.Err == nil && found.Tree.HasTableWithoutID()
+	})
 	_, err := getFileSize(options.FS, path)
 	switch {
 	case hasUnownedFiles || hasUnownedTable:
@@ -134,7 +136,8 @@ func (check *adoptionCheck) pollShards() {
 	check.store.adoption = nil
 	options.Logger.Info("the comparison of the adopted files is complete")
 	options.Executor.Submit(env.TaskBackground, func() {
-		err := errors.Join(options.FS.Remove(filepath.Join(options.DataDirectory, adoptionFileName)), options.FS.SyncDirectory(options.DataDirectory))
+		path := filepath.Join(options.DataDirectory, adoptionFileName)
+		err := errors.Join(options.FS.Remove(path), options.FS.SyncDirectory(options.DataDirectory))
 		if err != nil {
 			options.Logger.Warn("the next start may repeat the comparison of the adopted files", "error", err)
 		}
