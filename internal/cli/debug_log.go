@@ -135,8 +135,18 @@ func (app *app) describeCommand(command *shardpb.Command) string {
 		return "write " + app.describeLoggedWrite(command.GetWrite())
 	case command.GetPrepare() != nil:
 		return "prepare " + app.describeLoggedWrite(command.GetPrepare().Part)
+	case command.GetLoad() != nil:
+		return app.describeLoggedLoad(command.GetLoad())
 	}
 	return command.String()
+}
+
+func (app *app) describeLoggedLoad(load *shardpb.Load) string {
+	var parts []string
+	for _, row := range load.Rows {
+		parts = append(parts, fmt.Sprintf("%s (%s) origin %d", app.formatData(row.Key), formatByteCount(uint64(len(row.Value))), row.Timestamp))
+	}
+	return fmt.Sprintf("load filtered at %d: %s", load.FilterTimestamp, strings.Join(parts, ", "))
 }
 
 func (app *app) describeLoggedWrite(write *pb.WriteRequest) string {

@@ -43,25 +43,24 @@ func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string
 			return
 		}
 		marks := makeSpanAfter(undonePrefix, hlc.Timestamp(purge.CommitTimestamp-1))
-		service.listUndoneIDs(purge, nil, pb.NewSpan(marks), nil, done)
+		service.listUndoneIDs(getHull(mergeSpans(purge.ListCoveredSpans())), nil, pb.NewSpan(marks), nil, done)
 	})
 }
 
-// listUndoneIDs appends to undoneIDs the purges of marks, and of the marks in unread, whose hulls overlap that of purge.
-func (service *Service) listUndoneIDs(purge *pb.Purge, marks []*pb.Row, unread *pb.Span, undoneIDs []string,
+// listUndoneIDs appends to undoneIDs the purges of marks, and of the marks in unread, that overlap hull.
+func (service *Service) listUndoneIDs(hull keyspan.Span, marks []*pb.Row, unread *pb.Span, undoneIDs []string,
 	done func([]string, *pb.Error),
 ) {
 	proceed := func(failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 		} else {
-			service.listUndoneIDs(purge, marks, unread, undoneIDs, done)
+			service.listUndoneIDs(hull, marks, unread, undoneIDs, done)
 		}
 	}
 	switch {
 	case len(marks) > 0:
 		service.FindReceipt(string(marks[0].Key[len(undonePrefix):]), func(receipt *shardpb.Receipt, failure *pb.Error) {
-			hull := getHull(mergeSpans(purge.ListCoveredSpans()))
 			if receipt != nil && receipt.ToPurge().OverlapsSpan(hull) {
 				undoneIDs = append(undoneIDs, receipt.GetPurgeID())
 			}
