@@ -92,6 +92,8 @@ func encodeExactly(data []byte) (text, exactHex *string) {
 
 // exporter writes one export. It has written the header and rowCount rows, and remaining is unread.
 type exporter struct {
+	// isLatest is set if this process has chosen the read timestamp.
+	isLatest    bool
 	app         *app
 	cluster     *client.Client
 	clusterID   uint64
@@ -263,7 +265,7 @@ func (export *exporter) makeHeader(ctx context.Context, timestamp, startTimestam
 			return err
 		}
 		// The cutoff covers every acknowledged write, but a silent leader makes it old, which would misdate the file.
-		timestamp = max(cutoff, startTimestamp)
+		timestamp, export.isLatest = max(cutoff, startTimestamp), true
 	}
 	page, err := export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: timestamp, Limit: 1})
 	if cutoff != 0 && errors.Is(err, client.ErrInvalidArgument) { // The clocks behind startTimestamp are ahead of the cluster's.

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
 )
 
 // holdTimestamp creates the export's hold, and renews it until the returned function is called.
@@ -63,7 +65,7 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 			}
 		}
 	}()
-	return func(isKept bool) {
+	release = func(isKept bool) {
 		close(stop)
 		if <-stopped; isKept {
 			return
@@ -72,5 +74,25 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 		if code := getExitCode(err); code == exitUnavailable || code == exitOutcomeUnknown {
 			app.printProgress("The hold %s remains for up to %s: %v", request.Name, duration, err)
 		}
-	}, nil
+	}
+	err = export.advanceReadTimestamp(ctx)
+	if err != nil {
+		release(false)
+		return nil, err
+	}
+	return release, nil
+}
+
+// advanceReadTimestamp moves the timestamp of a new export past the creation of its hold. Once the history has passed an
+// earlier one, its reads would need the read-held permission.
+func (export *exporter) advanceReadTimestamp(ctx context.Context) error {
+	if !export.isLatest {
+		return nil
+	}
+	cutoff, err := export.cluster.GetTimestamp(ctx, toClientSpan(export.remaining))
+	if errors.Is(err, client.ErrCutoffTimeout) {
+		return newExitError(exitUnavailable, "a shard of the span had no quorum within --timeout %s", export.app.cutoffTimeout)
+	}
+	export.header.ReadTimestamp = max(export.header.ReadTimestamp, uint64(cutoff))
+	return err
 }

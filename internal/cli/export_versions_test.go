@@ -69,7 +69,7 @@ func TestExportOfVersionsNeedsReadAndHold(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
 	cluster.requireExit(exitSuccess, "role", "grant", "legal", "read", "--prefix", "a/", "--prefix", "b/")
-	cluster.requireExit(exitSuccess, "role", "grant", "legal", "hold", "--prefix", "b/", "--prefix", "c/")
+	cluster.requireExit(exitSuccess, "role", "grant", "legal", "hold,read-held", "--prefix", "b/", "--prefix", "c/")
 	cluster.requireExit(exitSuccess, "role", "assign", "legal", "app")
 	cluster.waitForExit(exitSuccess, "role", "wait")
 	user := commandRunner{t, append([]string{"--user", "app"}, cluster.globalArguments...)}

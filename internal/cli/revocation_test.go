@@ -43,12 +43,11 @@ func TestRevokedUserIsRefusedByRestartingAndPausedNodes(t *testing.T) {
 		purge.Cutoff = runJSON[purgeRecord](cluster.commandRunner, "put", "acme/1", "hello").CommitTimestamp
 
 		require.NoError(t, interrupt())
-		require.Contains(t, cluster.requireExit(exitOutcomeUnknown, "role", "unassign", "purger", "app").stderr, "nodes [5] have not confirmed")
+		cluster.requireExit(exitSuccess, "role", "unassign", "purger", "app")
 		if processID, _ := node.GetProcessID(); processID == 0 {
 			require.NoError(t, cluster.StartProcess(node))
 		} else {
 			require.NoError(t, node.SendSignal(syscall.SIGCONT))
-			cluster.requireExit(exitSuccess, "role", "wait")
 		}
 		require.Eventually(t, func() bool {
 			_, err = user.Write(t.Context(), purge)

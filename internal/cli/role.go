@@ -13,13 +13,13 @@ import (
 
 func init() { registerCommand(groupOps, newRoleCommand) }
 
-var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold", "seal"}
+var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold", "seal", "read-held"}
 
 // getPermissionSpans returns the field of role that holds the named permission, or nil.
 func getPermissionSpans(role *pb.Role, permission string) *[]*pb.Span {
 	return map[string]*[]*pb.Span{
 		"read": &role.ReadSpans, "write": &role.WriteSpans, "range-delete": &role.RangeDeleteSpans, "allow-large": &role.AllowLargeSpans,
-		"hold": &role.HoldSpans, "seal": &role.SealSpans,
+		"hold": &role.HoldSpans, "seal": &role.SealSpans, "read-held": &role.ReadHeldSpans,
 	}[permission]
 }
 
@@ -30,10 +30,10 @@ func newRoleCommand(app *app) *cobra.Command {
 		Long: `Control what each client certificate may do. Roles apply only to a cluster that uses TLS.
 
 The role "admin" may do anything, and "monitor" may read status and metrics. Other roles hold the
-permissions read, write, range-delete, allow-large, hold and seal on spans.
+permissions read, write, range-delete, allow-large, hold, seal and read-held on spans.
 
 revoke, unassign and delete succeed once no node can still serve a request that the change forbids.
-If a node does not confirm that, they name it and fail. The change stays; "role wait" waits again.`,
+If a shard does not confirm that, they name it and fail. The change stays; "role wait" waits again.`,
 		Example: `  tidemark role grant chat read,write --prefix messages/
   tidemark role assign chat chat-service`,
 	}
@@ -45,7 +45,7 @@ If a node does not confirm that, they name it and fail. The change stays; "role 
 			},
 		},
 		&cobra.Command{
-			Use: "wait", Short: "Wait until every node enforces the current roles, and list them", Args: cobra.NoArgs,
+			Use: "wait", Short: "Wait until every shard enforces the current roles, and list them", Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
 				return callRoles(app, command, pb.RolesClient.WaitForRoles, &pb.WaitForRolesRequest{}, "")
 			},
@@ -71,7 +71,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 	flags := spanFlags{requiresSeparator: action == pb.ChangeRoleRequest_ACTION_ADD}
 	command := &cobra.Command{
 		Use: name + " ROLE PERMISSIONS SPAN...", Short: summary, Args: cobra.ExactArgs(2),
-		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large, hold and seal.\n\n" +
+		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large, hold, seal and read-held.\n\n" +
 			spanHelp,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spans, err := flags.getSpans(app)
@@ -82,7 +82,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 			for permission := range strings.SplitSeq(arguments[1], ",") {
 				field := getPermissionSpans(role, permission)
 				if field == nil {
-					return newInputError("permission is %q, expected read, write, range-delete, allow-large, hold or seal", permission)
+					return newInputError("permission is %q, expected read, write, range-delete, allow-large, hold, seal or read-held", permission)
 				}
 				for _, span := range spans {
 					*field = append(*field, pb.NewSpan(span))

@@ -17,6 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -49,8 +50,6 @@ type Options struct {
 	// Routes holds the data shards, and DirectoryRoutes only the directory shard. The coordinator
 	// adds the routes that it learns from responses.
 	Routes, DirectoryRoutes *routing.Cache
-	// ServeForUser is Store.Serve for a request that another node forwards on behalf of user.
-	ServeForUser func(user string, request *pb.Request, respond Responder)
 }
 
 // Stats counts a coordinator's work.
@@ -88,6 +87,9 @@ type Coordinator struct {
 	receiptWaiters     []func(*pb.Error)
 	isVisitingReceipts bool
 	loadIntoShard      ShardLoader
+	policyQueue        policyQueue
+	authorizer         Authorizer
+	polledRolesVersion *shardpb.SettingVersion
 	stats              Stats
 }
 

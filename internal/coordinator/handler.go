@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -84,8 +85,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, handler.checkTombstoneMemory)
 	case request.FindTombstoneSequence != 0:
 		handler.readState(new(keyspan.FromKey(request.Key)), handler.findTombstone)
-	case request.CheckDecidedThrough != 0:
-		handler.readState(nil, handler.checkDecided)
+	case request.LogRequestPolicy != nil:
+		handler.logRequestPolicy()
+	case request.ReadRequestPolicy:
+		handler.readState(nil, buildPolicyResponse)
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)
 	default:
@@ -124,8 +127,8 @@ func (handler *shardHandler) serveRequest() {
 	switch {
 	case handler.request.IsDirectory:
 		options.Store.ServeDirectory(request, respond)
-	case user != "" && options.ServeForUser != nil:
-		options.ServeForUser(user, request, respond)
+	case user != "":
+		handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
 	default:
 		options.Store.Serve(request, respond)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
 // ShardLoader makes one attempt to load the rows of request for user, on the local replica of a shard.
@@ -74,7 +75,11 @@ func (load *chunkLoad) sendPart(planned keyspan.Span, done func(*coordinatorpb.S
 
 func (handler *shardHandler) loadRows() {
 	request := handler.request
-	handler.coordinator.loadIntoShard(handler.shardID, request.Load, request.Principal, func(response *pb.LoadResponse, failure *pb.Error) {
+	respond := func(response *pb.LoadResponse, failure *pb.Error) {
 		handler.finish(&coordinatorpb.ShardResponse{Load: response, Error: failure})
+	}
+	// This fetches a recent grant. The loader checks the roles again when it proposes the rows.
+	handler.authorizeRequest(request.Principal, pb.NewPutRequest(request.Load.Rows), func(store.Guard) {
+		handler.coordinator.loadIntoShard(handler.shardID, request.Load, request.Principal, respond)
 	})
 }

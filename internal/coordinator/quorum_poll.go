@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -82,6 +83,7 @@ func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, cam
 func (poll *quorumPoll) addReport(round *pollRound, report *storepb.VoterReport) {
 	round.reports[identity.ReplicaID(report.ReplicaId).GetNode()] = report
 	call, hasQuorum := poll.call, round.hasQuorum()
+	call.job.coordinator.polledRolesVersion = shardpb.SelectNewerVersion(call.job.coordinator.polledRolesVersion, report.RolesVersion)
 	isRejoinNew := call.job.coordinator.voterPolls.recordRejoins(report) >= round.number
 	if !call.isSecondStep && !poll.hadQuorum {
 		call.minCutoff = max(call.minCutoff, hlc.Timestamp(report.LogTimestamp))

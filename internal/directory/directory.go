@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -264,7 +265,11 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 		for _, watcher := range directory.watchers[record.Setting.Name] {
 			watcher(record.Setting.Value)
 		}
-		directory.cacheFile.scheduleWrite(0)
+		if record.Setting.Name == security.RolesSetting { // No process trusts the saved roles, and they may change many times a second.
+			directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.shardIDs)))
+		} else {
+			directory.cacheFile.scheduleWrite(0)
+		}
 	case record.Node != nil:
 		directory.cacheFile.scheduleWrite(nodeWriteDelay)
 	case record.Cluster.GetVersion() != directory.cacheFile.clusterVersion:

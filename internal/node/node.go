@@ -111,9 +111,6 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
-		ServeForUser: func(user string, request *pb.Request, respond store.Responder) {
-			node.Access.Serve(user, request, respond, node.Store.Serve)
-		},
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
@@ -129,9 +126,9 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, node.Close())
 	}
 	node.Access = access.New(access.Options{
-		Loop: config.Loop, Endpoint: node.Endpoint, Coordinator: node.Coordinator, Directory: node.Directory, Logger: config.Logger,
-		FenceHoldReleases: func(done func(*pb.Error)) { node.Purges.FenceHoldReleases(done) },
+		NodeID: nodeID, Loop: config.Loop, Store: node.Store, Coordinator: node.Coordinator, Directory: node.Directory, Logger: config.Logger,
 	})
+	node.Coordinator.SetAuthorizer(node.Access)
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
@@ -146,10 +143,8 @@ func Start(config Config) (*Node, error) {
 }
 
 // authorizeLoad fails unless user may put the keys of rows.
-func (node *Node) authorizeLoad(_ identity.ShardID, user string, rows []*pb.Row) (failure *pb.Error) {
-	node.Access.Serve(user, pb.NewPutRequest(rows), func(response *pb.Response) { failure = response.Error },
-		func(_ *pb.Request, respond store.Responder) { respond(&pb.Response{}) })
-	return failure
+func (node *Node) authorizeLoad(id identity.ShardID, user string, rows []*pb.Row) *pb.Error {
+	return node.Access.CheckProposal(id, user, pb.NewPutRequest(rows))
 }
 
 func (node *Node) makeStoreOptions(config Config) store.Options {
@@ -188,7 +183,7 @@ func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 	case request.GetRoute != nil:
 		respond(&pb.Response{GetRoute: &pb.GetRouteResponse{Route: node.Coordinator.FindRoute(request.GetRoute.Key, false)}})
 	case request.Direct:
-		node.Store.Serve(request, respond)
+		node.Access.ServeDirect(request, respond)
 	default:
 		node.Coordinator.Serve(request, respond)
 	}

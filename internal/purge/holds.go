@@ -107,6 +107,9 @@ func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
 		}
 		policy.Holds, record.RemainingNanoseconds = append(policy.Holds, record), int64(duration)
+		if duration != 0 {
+			record.HistoryStart = 1 // Each shard replaces it.
+		}
 		if failure := checkHoldQuota(policy, owner, duration != 0); failure != nil {
 			return failure
 		}
@@ -240,16 +243,4 @@ func newHoldCaller(principal, name string, fence *pb.Fence) policyCaller {
 
 func describeHoldBarrier(principal string) string {
 	return fmt.Sprintf("the unknown holds of user %q", principal)
-}
-
-// FenceHoldReleases succeeds once each ReleaseHold that is in progress has either committed or must call authorize again.
-// A release is conditional on the stored policy that it has read, so any change of the policy suffices.
-func (service *Service) FenceHoldReleases(done func(*pb.Error)) {
-	service.options.Directory.SyncSetting(policySettingName, func(failure *pb.Error) {
-		if failure != nil || len(service.ListHolds()) == 0 {
-			done(failure)
-		} else {
-			service.updatePolicy(policyCaller{}, func(*shardpb.GCPolicy) *pb.Error { return nil }, done)
-		}
-	})
 }

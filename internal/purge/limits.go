@@ -38,34 +38,56 @@ type limitCheck struct {
 	service *Service
 	spans   []*pb.Span
 	cutoff  hlc.Timestamp
-	// limits are the newest of this node and of those that have measured a shard. A restarted node's may be old while the directory is down.
-	limits *purgepb.Limits
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
 // many bytes. It asks the shards' leaders for their uncompressed sizes, and for an estimate of the covered
 // rows only if those exceed the limit. It also refuses if that estimate needs longer than samplingTimeout.
 func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
-	check := &limitCheck{service: service, spans: spans, cutoff: cutoff, limits: service.getLimits()}
+	check := &limitCheck{service: service, spans: spans, cutoff: cutoff}
 	parts := service.divideByShard(spans)
+	if countShards(parts) <= int(service.getLimits().MaxShardCount) {
+		check.checkParts(parts, done)
+		return
+	}
+	// One shard tells whether the limit was raised, so that a refusal does not visit all of them.
+	service.confirmLimits([]*pb.Span{pb.NewSpan(keyspan.FromKey(spans[0].Start))}, func(failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+		} else {
+			check.checkParts(service.divideByShard(spans), done)
+		}
+	})
+}
+
+// checkParts reads the limits and the stored sizes concurrently. A replica that is behind can measure the rows below an
+// old cutoff, but hides a later split or limit. Only the leaders' routes and limits count.
+func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 	if failure := check.checkShardCount(parts); failure != nil {
 		done(failure)
 		return
 	}
-	// A replica that is behind can measure the rows below an old cutoff, but hides a later split. Only the leaders' routes count.
+	var stored *purgepb.MeasureResponse
 	remainingCount := 2
 	finishStep := func(failure *pb.Error) {
-		switch remainingCount--; {
+		remainingCount--
+		if remainingCount == 0 && failure == nil {
+			failure = check.checkShardCount(check.service.divideByShard(check.spans))
+		}
+		switch {
 		case remainingCount < 0:
 		case failure != nil:
 			remainingCount = 0
 			done(failure)
 		case remainingCount == 0:
-			done(check.checkShardCount(service.divideByShard(spans)))
+			check.checkSize(parts, stored.ByteCount, done)
 		}
 	}
-	check.checkSize(parts, finishStep)
-	service.options.Coordinator.RefreshRoutes(spans, finishStep)
+	check.service.measureParts(parts, check.cutoff, 0, func(response *purgepb.MeasureResponse) {
+		stored = response
+		finishStep(stored.Error)
+	})
+	check.service.confirmLimits(check.spans, finishStep)
 }
 
 func (check *limitCheck) refusePurge(format string, arguments ...any) *pb.Error {
@@ -74,44 +96,40 @@ func (check *limitCheck) refusePurge(format string, arguments ...any) *pb.Error 
 }
 
 func (check *limitCheck) checkShardCount(parts []shardPart) *pb.Error {
-	switch shardCount := countShards(parts); {
-	case shardCount > int(check.limits.MaxShardCount):
-		return check.refusePurge("the purge overlaps %d shards, above the limit of %d", shardCount, check.limits.MaxShardCount)
+	switch shardCount, maxShardCount := countShards(parts), check.service.getLimits().MaxShardCount; {
+	case shardCount > int(maxShardCount):
+		return check.refusePurge("the purge overlaps %d shards, above the limit of %d", shardCount, maxShardCount)
 	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", check.service.options.NodeID)
 	}
 	return nil
 }
 
-func (check *limitCheck) checkSize(parts []shardPart, done func(*pb.Error)) {
-	service := check.service
-	service.measureParts(parts, check.cutoff, 0, func(stored *purgepb.MeasureResponse) {
-		check.limits = selectNewerLimits(check.limits, stored.Limits)
-		maxBytes := check.limits.MaxBytes
-		if stored.Error != nil || stored.ByteCount <= maxBytes {
-			done(stored.Error)
-			return
+func (check *limitCheck) checkSize(parts []shardPart, storedBytes uint64, done func(*pb.Error)) {
+	service, maxBytes := check.service, check.service.getLimits().MaxBytes
+	if storedBytes <= maxBytes {
+		done(nil)
+		return
+	}
+	service.stats.MeasuredCount++
+	service.measureParts(parts, check.cutoff, maxBytes, func(covered *purgepb.MeasureResponse) {
+		switch {
+		case covered.ByteCount > maxBytes:
+			done(check.refusePurge("the purge removes an estimated %d bytes or more, above the limit of %d (%s)",
+				covered.ByteCount, maxBytes, humanize.IBytes(maxBytes)))
+		case covered.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+			done(check.refusePurge("%s", covered.Error.Message))
+		case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= maxBytes:
+			done(covered.Error)
+		default: // The verdict depends on the outcome of cross-shard writes.
+			service.options.Coordinator.WaitForPreparedPuts(check.spans, check.cutoff, func(_ hlc.Timestamp, failure *pb.Error) {
+				if failure != nil {
+					done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge: %s", failure.Message))
+				} else {
+					service.CheckLimits(check.spans, check.cutoff, done)
+				}
+			})
 		}
-		service.stats.MeasuredCount++
-		service.measureParts(parts, check.cutoff, maxBytes, func(covered *purgepb.MeasureResponse) {
-			switch {
-			case covered.ByteCount > maxBytes:
-				done(check.refusePurge("the purge removes an estimated %d bytes or more, above the limit of %d (%s)",
-					covered.ByteCount, maxBytes, humanize.IBytes(maxBytes)))
-			case covered.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
-				done(check.refusePurge("%s", covered.Error.Message))
-			case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= maxBytes:
-				done(covered.Error)
-			default: // The verdict depends on the outcome of cross-shard writes.
-				service.options.Coordinator.WaitForPreparedPuts(check.spans, check.cutoff, func(_ hlc.Timestamp, failure *pb.Error) {
-					if failure != nil {
-						done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge: %s", failure.Message))
-					} else {
-						service.CheckLimits(check.spans, check.cutoff, done)
-					}
-				})
-			}
-		})
 	})
 }
 
@@ -154,7 +172,7 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
 			total.ByteCount += response.ByteCount
 			total.PreparedByteCount += response.PreparedByteCount
-			total.Error, total.Limits = cmp.Or(response.Error, total.Error), selectNewerLimits(total.Limits, response.Limits)
+			total.Error = cmp.Or(response.Error, total.Error)
 			if remainingCount--; remainingCount == 0 {
 				done(total)
 			}
@@ -198,7 +216,7 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 		}
 		if request.LimitBytes == 0 {
 			byteCount := machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)
-			respond(&purgepb.MeasureResponse{ByteCount: byteCount, Limits: service.getLimits()})
+			respond(&purgepb.MeasureResponse{ByteCount: byteCount})
 			return
 		}
 		preparedBytes := sumPreparedPuts(machine, request.Spans, cutoff)

@@ -52,6 +52,8 @@ type Service struct {
 	options Options
 	// settings is immutable, and has its defaults filled in.
 	settings *pb.PurgeSettings
+	// loggedLimits are the newest that the node has read from a shard, or nil.
+	loggedLimits *shardpb.PurgeLimits
 	// policy is immutable, and nil until the node knows the cluster's.
 	policy *shardpb.GCPolicy
 	// policyEpoch is the directory's epoch in which this process last replaced the policy as its leader.
@@ -74,7 +76,6 @@ func New(options Options) *Service {
 	service.partialExpiry.service = service
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	measureMethod.Handle(options.Endpoint, service.handleMeasure)
-	saveSettingsMethod.Handle(options.Endpoint, service.handleSaveSettings)
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
 	options.Loop.Post(func() {
 		options.Directory.WatchSetting(settingName, service.observeSettings)

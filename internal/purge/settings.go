@@ -98,7 +98,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 		if settings := service.GetSettings(); failure != nil || change.MaxBytes == 0 && change.MaxShardCount == 0 {
 			done(settings, failure)
 		} else {
-			service.announceSettings(func() { done(settings, nil) })
+			service.logLimits(func(failure *pb.Error) { done(settings, failure) })
 		}
 	}
 	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) {

@@ -21,6 +21,7 @@ const maxCrossShardCount = 1024
 type deferredProposal struct {
 	proposal
 	command   *shardpb.Command
+	guard     Guard
 	byteCount int
 }
 
@@ -53,7 +54,7 @@ func (proposer *proposer) resumeProposals() {
 		}
 		replica.host.proposalBytes -= deferred.byteCount
 		if deferred.write != nil {
-			replica.Write(deferred.write, deferred.respond)
+			replica.WriteGuarded(deferred.write, deferred.guard, deferred.respond)
 		} else {
 			replica.Propose(deferred.command, deferred.done)
 		}

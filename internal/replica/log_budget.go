@@ -77,7 +77,8 @@ func (leadership *leadership) checkLogBudget(byteCount int) *pb.Error {
 
 // checkCommandBudget is checkLogBudget for an internal command. Only a Prepare can be refused for good: the others are repeated.
 func (leadership *leadership) checkCommandBudget(command *shardpb.Command) *pb.Error {
-	if leadership.findFullNode(flagLogLimited) == 0 {
+	// A full disk must not prevent a revocation, or the higher limit of a purge that frees space.
+	if leadership.findFullNode(flagLogLimited) == 0 || command.GetSetRequestPolicy() != nil {
 		return nil
 	}
 	failure := leadership.checkLogBudget(command.SizeVT())

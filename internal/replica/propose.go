@@ -69,7 +69,16 @@ type proposedEntry struct {
 
 // Write proposes a validated write, whose cutoff the caller has bounded. respond runs on the loop.
 func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
-	if failure := replica.checkLeader(); failure != nil {
+	replica.WriteGuarded(request, nil, respond)
+}
+
+// WriteGuarded is Write for a request that guard may refuse.
+func (replica *Replica) WriteGuarded(request *pb.WriteRequest, guard Guard, respond Responder) {
+	failure := replica.checkLeader()
+	if failure == nil {
+		failure = replica.CheckProposal(guard)
+	}
+	if failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
 	}
@@ -82,7 +91,7 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		}
 	}
 	mustDefer := proposer.mustDeferWrite(id)
-	if !mustDefer && proposer.answerRetry(id, request, respond) {
+	if !mustDefer && proposer.answerRetry(id, request, replica.guardStoredResult(guard, respond)) {
 		return
 	}
 	isCrossShard := !shard.ContainsWrite(replica.state.Descriptor.GetKeySpan(), request)
@@ -95,7 +104,7 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		return
 	}
 	if mustDefer {
-		proposer.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
+		proposer.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}, guard: guard})
 		return
 	}
 	// The refusal is final, so it waits until the log cannot hold an earlier attempt.
@@ -152,6 +161,7 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 		proposer.startNextBatch()
 	}
 	previousSize := replica.leadership.proposer.batch.GetSize()
+	replica.observeRolesVersion(command)
 	replica.leadership.proposer.batch.AddCommand(command)
 	replica.leadership.proposer.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
 }

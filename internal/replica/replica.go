@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/readindex"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // Replica is one member of a shard's Raft group.
@@ -37,6 +38,8 @@ type Replica struct {
 	highestLogTimestamp hlc.Timestamp
 	// descriptorChangeIndexes are the unapplied splits, membership changes and recoveries, in log order.
 	descriptorChangeIndexes []uint64
+	// loggedRolesVersion is a part of GetRolesVersion.
+	loggedRolesVersion *shardpb.SettingVersion
 	// loggedRejoins has the rejoins of the checkpoint and the log. recentRejoins includes every unapplied one, in log order.
 	loggedRejoins shard.Rejoins
 	recentRejoins []loggedRejoin
@@ -176,6 +179,9 @@ func (replica *Replica) recordEntries(entries []raft.Entry, commitIndex uint64) 
 		header, err := shard.ReadEntryHeader(entry)
 		if err == nil {
 			err = replica.recordRejoins(entry, header)
+		}
+		if err == nil && header.HasRolesVersion {
+			err = replica.recordRolesVersions(entry)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.Index, replica.shardID, err)

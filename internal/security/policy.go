@@ -25,8 +25,8 @@ var levelRequirements = map[Level]string{
 
 // rights is the union of one user's roles.
 type rights struct {
-	level                                            Level
-	read, write, rangeDelete, allowLarge, hold, seal spanUnion
+	level                                                      Level
+	read, write, rangeDelete, allowLarge, hold, seal, readHeld spanUnion
 	// visible holds the keys whose routes the user needs.
 	visible spanUnion
 }
@@ -35,14 +35,17 @@ type rights struct {
 func addRole(role *pb.Role, users ...*rights) {
 	visible := slices.Concat(role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.SealSpans)
 	for index, spans := range [...][]*pb.Span{
-		role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.AllowLargeSpans, role.HoldSpans, role.SealSpans, visible,
+		role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.AllowLargeSpans, role.HoldSpans, role.SealSpans, role.ReadHeldSpans,
+		visible,
 	} {
 		if len(spans) == 0 {
 			continue
 		}
 		set := newSpanSet(spans)
 		for _, user := range users {
-			union := [...]*spanUnion{&user.read, &user.write, &user.rangeDelete, &user.allowLarge, &user.hold, &user.seal, &user.visible}[index]
+			union := [...]*spanUnion{
+				&user.read, &user.write, &user.rangeDelete, &user.allowLarge, &user.hold, &user.seal, &user.readHeld, &user.visible,
+			}[index]
 			*union = append(*union, set)
 		}
 	}
@@ -163,6 +166,34 @@ func (policy *Policy) AuthorizeHold(user string, span keyspan.Span) *pb.Error {
 		return newSpanDenial(user, "hold", span)
 	}
 	return nil
+}
+
+// AuthorizeHeldRead returns PERMISSION_DENIED unless user may make the valid get, multi-get or scan before the history.
+func (policy *Policy) AuthorizeHeldRead(user string, request *pb.Request, hasOwnHold func(keyspan.Span) bool) *pb.Error {
+	granted := policy.users[user]
+	if granted.level >= LevelAdmin {
+		return nil
+	}
+	for _, span := range ListReadSpans(request) {
+		if !granted.readHeld.containsSpan(span) && !hasOwnHold(span) {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no read-held permission on all of the requested keys", user)
+		}
+	}
+	return nil
+}
+
+// ListReadSpans returns the keys of a get, multi-get or scan.
+func ListReadSpans(request *pb.Request) (spans []keyspan.Span) {
+	if request.Get != nil {
+		spans = append(spans, keyspan.FromKey(request.Get.Key))
+	}
+	if request.Scan != nil {
+		spans = append(spans, request.Scan.Span.GetKeySpan())
+	}
+	for _, key := range request.MultiGet.GetKeys() {
+		spans = append(spans, keyspan.FromKey(key))
+	}
+	return spans
 }
 
 // AuthorizeSeal returns PERMISSION_DENIED unless user may seal and unseal span.

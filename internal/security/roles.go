@@ -20,9 +20,10 @@ const (
 // RolesSetting names the replicated setting that holds the encoded pb.RoleList.
 const RolesSetting = "roles"
 
-func getSpanLists(role *pb.Role) [6]*[]*pb.Span {
+func getSpanLists(role *pb.Role) [7]*[]*pb.Span {
 	return [...]*[]*pb.Span{
 		&role.ReadSpans, &role.WriteSpans, &role.RangeDeleteSpans, &role.AllowLargeSpans, &role.HoldSpans, &role.SealSpans,
+		&role.ReadHeldSpans,
 	}
 }
 

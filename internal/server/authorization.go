@@ -26,6 +26,8 @@ type Caller struct {
 type Authorizer interface {
 	// AuthorizeMethod checks a full gRPC method name, or the pattern of an HTTP handler.
 	AuthorizeMethod(caller Caller, method string) *pb.Error
+	// AdmitMethod is AuthorizeMethod at the start of a call. It blocks while the node updates its roles.
+	AdmitMethod(ctx context.Context, caller Caller, method string) *pb.Error
 	// AuthorizeRequest checks a valid request without serving it.
 	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
 	// AuthorizeHold checks the creation or release of a hold.
@@ -90,5 +92,5 @@ func (server *Server) admitCall(ctx context.Context, method string) *pb.Error {
 	if failure := recipient.CheckCall(ctx, server.getRecipient()); failure != nil {
 		return failure
 	}
-	return server.authorizeMethod(getCaller(ctx), method)
+	return server.admitMethod(ctx, getCaller(ctx), method)
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
@@ -11,13 +10,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
 )
-
-// awaitedMethods take effect outside a fenced write of the directory, so a revocation waits for their calls instead.
-var awaitedMethods = []string{
-	pb.Fleet_DrainNode_FullMethodName, pb.Fleet_TransferLeader_FullMethodName, pb.Fleet_SplitShard_FullMethodName,
-	pb.Fleet_PreSplit_FullMethodName, pb.Admin_Recover_FullMethodName, pb.Admin_FinalizeVersion_FullMethodName,
-	pb.Admin_FinishRecovery_FullMethodName,
-}
 
 func (service *purgeService) GetFence(ctx context.Context, request *pb.GetFenceRequest) (*pb.Fence, error) {
 	return service.server.issueFence(ctx, request.SealSpans)
@@ -47,7 +39,7 @@ func (server *Server) authorizeSeals(caller Caller, spans []*pb.Span) (denial *p
 func (server *Server) interceptChange(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	field, sealSpans := pb.FindFenceField(request)
 	if field == nil || len(sealSpans) > 0 { // The purge service requires the fence of seals, and the shards' leaders check the roles.
-		return server.handleAwaited(ctx, request, info.FullMethod, handle)
+		return handle(ctx, request)
 	}
 	if refusal := pb.RequireFence(request); refusal != nil {
 		return nil, refusal
@@ -72,7 +64,7 @@ func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fenc
 		if denial := server.authorizeMethod(caller, method); denial != nil {
 			return nil, denial
 		}
-		response, err := server.handleAwaited(ctx, attempt, method, handle)
+		response, err := handle(ctx, attempt)
 		if rolesSequence == 0 || pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			return response, err
 		}
@@ -87,20 +79,4 @@ func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fenc
 			return nil, err
 		}
 	}
-}
-
-// handleAwaited makes revocations wait for a call of awaitedMethods, also after its caller has gone.
-func (server *Server) handleAwaited(ctx context.Context, request any, method string, handle grpc.UnaryHandler) (any, error) {
-	if server.authorizer == nil || !slices.Contains(awaitedMethods, method) {
-		return handle(ctx, request)
-	}
-	ctx = context.WithoutCancel(ctx)
-	release, err := callOnLoop(ctx, server, func(done func(func(), *pb.Error)) {
-		done(server.node.Access.AdmitAdministration(getCaller(ctx).Name, method))
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return handle(ctx, request)
 }

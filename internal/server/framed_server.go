@@ -56,7 +56,7 @@ func (owner *framedServer) greetConnection(accepted net.Conn) {
 	defer context.AfterFunc(owner.lifetime, func() { _ = connection.socket.Conn.Close() })()
 	var refusal *pb.Error
 	if server.isStarted() {
-		refusal = server.authorizeMethod(caller, pb.KeyValue_Stream_FullMethodName)
+		refusal = server.admitMethod(owner.lifetime, caller, pb.KeyValue_Stream_FullMethodName)
 	} else {
 		refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", server.describeStartup())
 	}

@@ -103,7 +103,7 @@ func encodeUnknownField(byteCount int) []byte {
 
 type denyingAuthorizer struct{ Authorizer }
 
-func (denyingAuthorizer) AuthorizeMethod(_ Caller, method string) *pb.Error {
+func (denyingAuthorizer) AdmitMethod(_ context.Context, _ Caller, method string) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "denied %s", method)
 }
 

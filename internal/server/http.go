@@ -34,11 +34,15 @@ func (server *Server) newHTTPServer() *http.Server {
 		_, pattern := pages.Handler(request)
 		if !server.isStarted() {
 			http.Error(writer, server.describeStartup(), http.StatusServiceUnavailable)
-		} else if failure := server.authorizeMethod(newCaller(request.TLS), pattern); failure == nil {
+			return
+		}
+		failure := server.admitMethod(request.Context(), newCaller(request.TLS), pattern)
+		switch {
+		case failure == nil:
 			pages.ServeHTTP(writer, request)
-		} else if failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		case failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE:
 			http.Error(writer, failure.Message, http.StatusServiceUnavailable)
-		} else {
+		default:
 			http.Error(writer, failure.Message, http.StatusForbidden)
 		}
 	})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +19,7 @@ type levelRecorder struct {
 	level security.Level
 }
 
-func (recorder *levelRecorder) AuthorizeMethod(_ Caller, method string) *pb.Error {
+func (recorder *levelRecorder) AdmitMethod(_ context.Context, _ Caller, method string) *pb.Error {
 	recorder.level = getRequiredLevel(method)
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "denied")
 }

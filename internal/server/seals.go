@@ -20,15 +20,12 @@ func (service *purgeService) changeSeal(ctx context.Context, request *pb.SealReq
 		return nil, failure
 	}
 	server, user := service.server, getCaller(ctx).Name
+	if denial := server.authorizeSeals(getCaller(ctx), []*pb.Span{request.Span}); denial != nil {
+		return nil, denial
+	}
 	bindRequestID(request.Id, user)
 	return callOnLoop(ctx, server, func(done func(*pb.SealResponse, *pb.Error)) {
-		release, failure := server.node.Access.AdmitSealChange(user, []*pb.Span{request.Span})
-		if failure != nil {
-			done(nil, failure)
-			return
-		}
 		server.node.Purges.ChangeSeal(user, request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
-			release()
 			server.logger.Info("seal changed", "is_removal", isRemoval, "is_complete", failure == nil, "by", user)
 			done(response, failure)
 		})

@@ -37,11 +37,14 @@ func (server *Server) enforceRoles() {
 		return
 	}
 	gate, serve := server.node.Access, server.serve
-	server.authorizer = roleAuthorizer{gate}
+	server.authorizer = roleAuthorizer{gate, server}
 	server.serve = func(request *pb.Request, respond func(*pb.Response)) { gate.ServeClient(request, respond, serve) }
 }
 
-type roleAuthorizer struct{ gate *access.Gate }
+type roleAuthorizer struct {
+	gate   *access.Gate
+	server *Server
+}
 
 func (authorizer roleAuthorizer) AuthorizeMethod(caller Caller, method string) *pb.Error {
 	required := getRequiredLevel(method)
@@ -118,14 +121,11 @@ func (service *roleService) ChangeRole(ctx context.Context, change *pb.ChangeRol
 			return nil, waitErr
 		}
 	}
-	if err != nil || server.authorizer == nil {
+	// Old roles can only deny what an addition permits, so no shard logs it.
+	if err != nil || server.authorizer == nil || change.Action == pb.ChangeRoleRequest_ACTION_ADD {
 		return list, err
 	}
 	return callOnLoop(ctx, server, func(done func(*pb.RoleList, *pb.Error)) {
-		if change.Action == pb.ChangeRoleRequest_ACTION_ADD {
-			gate.AnnounceRoles(func() { done(list, nil) })
-			return
-		}
 		gate.WaitForRoles(func(failure *pb.Error) {
 			if failure != nil {
 				failure = pb.NewError(failure.Code, "the change is stored, but may not apply everywhere yet: %s; "+

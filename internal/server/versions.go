@@ -11,15 +11,13 @@ func (service *purgeService) ScanVersions(ctx context.Context, request *pb.ScanV
 	if failure := request.Validate(); failure != nil {
 		return nil, failure
 	}
-	node, user, scan := service.server.node, getCaller(ctx).Name, &pb.Request{Scan: &pb.ScanRequest{Span: request.Span}}
-	return callOnLoop(ctx, service.server, func(done func(*pb.ScanVersionsResponse, *pb.Error)) {
-		var page *pb.ScanVersionsResponse
-		readPage := func(_ *pb.Request, respond func(*pb.Response)) {
-			node.Coordinator.ScanVersions(request, func(result *pb.ScanVersionsResponse, failure *pb.Error) {
-				page = result
-				respond(&pb.Response{Error: failure})
-			})
+	server, caller := service.server, getCaller(ctx)
+	if server.authorizer != nil {
+		if denial := server.authorizer.AuthorizeRequest(caller, &pb.Request{Scan: &pb.ScanRequest{Span: request.Span}}); denial != nil {
+			return nil, denial
 		}
-		node.Access.Serve(user, scan, func(response *pb.Response) { done(page, response.Error) }, readPage)
+	}
+	return callOnLoop(ctx, server, func(done func(*pb.ScanVersionsResponse, *pb.Error)) {
+		server.node.Coordinator.ScanVersions(caller.Name, request, done)
 	})
 }

@@ -185,7 +185,9 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		machine.state.ClusterVersion = max(machine.state.ClusterVersion, kind.SetClusterVersion.GetVersion())
 		err = checkClusterVersion(machine.state.ClusterVersion)
 	case *shardpb.Command_SetGcPolicy:
-		machine.applyGCPolicy(kind.SetGcPolicy, result)
+		machine.applyGCPolicy(kind.SetGcPolicy, timestamp, result)
+	case *shardpb.Command_SetRequestPolicy:
+		machine.state.applyRequestPolicy(kind.SetRequestPolicy, timestamp)
 	case *shardpb.Command_ChangeSeals:
 		result.Error = machine.state.applyChangeSeals(kind.ChangeSeals, timestamp)
 	case *shardpb.Command_Rejoin:

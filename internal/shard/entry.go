@@ -21,7 +21,8 @@ const (
 	flagMayBlock          = 2
 	flagHasRejoin         = 4
 	flagCompressed        = 8
-	knownFlags            = flagChangesDescriptor | flagMayBlock | flagHasRejoin | flagCompressed
+	flagHasRolesVersion   = 16
+	knownFlags            = flagChangesDescriptor | flagMayBlock | flagHasRejoin | flagCompressed | flagHasRolesVersion
 
 	encodingPlainWrite = 1
 	encodingProtobuf   = 2
@@ -43,6 +44,8 @@ type EntryHeader struct {
 	MayBlock bool
 	// HasRejoin is set if one of the commands is a Rejoin.
 	HasRejoin bool
+	// HasRolesVersion is set if one of the commands is a RequestPolicy with that part.
+	HasRolesVersion bool
 }
 
 // EntryBuilder encodes commands into the data of one log entry. The zero value is empty.
@@ -93,6 +96,9 @@ func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
 	}
 	if command.GetRejoin() != nil {
 		builder.flags |= flagHasRejoin
+	}
+	if command.GetSetRequestPolicy().GetRolesVersion() != nil {
+		builder.flags |= flagHasRolesVersion
 	}
 	builder.highestReferenced = max(builder.highestReferenced, getReferencedTimestamp(command))
 	size := command.SizeVT()
@@ -216,7 +222,7 @@ func openEntry(entry raft.Entry) (EntryHeader, entryBody, error) {
 	}
 	return EntryHeader{
 		FirstTimestamp: first, LastTimestamp: last, CommandCount: count, CommandBytes: commandBytes, ChangesDescriptor: changesDescriptor,
-		MayBlock: flags&flagMayBlock != 0, HasRejoin: flags&flagHasRejoin != 0,
+		MayBlock: flags&flagMayBlock != 0, HasRejoin: flags&flagHasRejoin != 0, HasRolesVersion: flags&flagHasRolesVersion != 0,
 	}, body, nil
 }
 

@@ -138,7 +138,7 @@ func TestApplyRefusesWhatItCannotInterpret(t *testing.T) {
 	golden := decodeHex(t, goldenEntry)
 	for expected, entries := range map[string][]raft.Entry{
 		"format version 2":                        {makeEntry(0, append([]byte{2}, golden[1:]...))},
-		"flags 0x10":                              {makeEntry(0, append([]byte{1, 16}, golden[2:]...))},
+		"flags 0x80":                              {makeEntry(0, append([]byte{1, 128}, golden[2:]...))},
 		"command encoding 3":                      {makeEntry(0, slices.Concat(golden[:entryHeaderBytes], []byte{3}, golden[entryHeaderBytes+1:]))},
 		"but 31 remain":                           {makeEntry(0, golden[:len(golden)-1])},
 		"1 bytes follow":                          {makeEntry(0, append(slices.Clone(golden), 0))},

@@ -41,7 +41,7 @@ func TestReadThresholdPassesPreparedWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, response.Error.GetCode())
 	var policyResult Result
-	machine.applyGCPolicy(nil, &policyResult)
+	machine.applyGCPolicy(nil, 0, &policyResult)
 	require.Equal(t, second, policyResult.Timestamp, "the lowest timestamp of a new hold")
 
 	abortWrite(1)

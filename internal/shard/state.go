@@ -35,6 +35,8 @@ type State struct {
 	FirstPointDelete, FirstRangeDelete hlc.Timestamp
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
+	// RequestPolicy is nil until a change of the roles or of the purge limits has logged one.
+	RequestPolicy *shardpb.RequestPolicy
 	// GCPolicy limits GCThreshold. It is nil until a leader has logged one.
 	GCPolicy       *shardpb.GCPolicy
 	ClusterVersion uint32

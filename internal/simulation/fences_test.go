@@ -121,28 +121,6 @@ func (scenario *scenario) releaseNamedHold(gateway *machine, name string) {
 	}))
 }
 
-func TestRevocationWaitsForAdministration(t *testing.T) {
-	runScenario(t, nil, func(scenario *scenario) {
-		gateway := scenario.machines[0]
-		changeRole := func(action pb.ChangeRoleRequest_Action) {
-			require.Nil(scenario.t, scenario.runOnGate(gateway, func(gate *access.Gate, done func(*pb.Error)) {
-				change := &pb.ChangeRoleRequest{Action: action, Role: &pb.Role{Name: "admin", Users: []string{"operator"}}}
-				gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) { done(failure) })
-			}))
-		}
-		changeRole(pb.ChangeRoleRequest_ACTION_ADD)
-		require.Nil(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
-		release, failure := gateway.node.Access.AdmitAdministration("operator", pb.Fleet_SplitShard_FullMethodName)
-		require.Nil(scenario.t, failure)
-		changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)
-		require.ErrorContains(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles), "have not confirmed")
-		release()
-		require.Nil(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
-		_, failure = gateway.node.Access.AdmitAdministration("operator", pb.Fleet_SplitShard_FullMethodName)
-		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, failure.GetCode())
-	})
-}
-
 func TestReleaseOfAnUnknownHoldLeavesThePolicyAlone(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		require.Nil(scenario.t, scenario.tryCreateHold(gateway, "case", nil))

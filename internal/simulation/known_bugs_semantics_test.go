@@ -184,18 +184,3 @@ func TestEditBetweenAPurgesCutoffAndItsCommitSurvives(t *testing.T) {
 		require.False(scenario.t, scenario.hasRow(gateway, 2))
 	})
 }
-
-func TestRevokedUserIsRefusedByANodeThatCannotReachTheDirectory(t *testing.T) {
-	runScenario(t, nil, func(scenario *scenario) {
-		tenant, separated := scenario.newUserClient().user, scenario.machines[4]
-		scenario.putKey(1, 1)
-		read := &pb.Request{Principal: tenant.name, Direct: true, Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: scenario.history.highestTimestamp}}
-		scenario.runFor(time.Second)
-		scenario.isolateMachines(separated)
-		scenario.runFor(time.Second)
-		_ = scenario.runOnGate(scenario.machines[0], tenant.revokeRole) // It fails without the separated node, but the change is stored.
-		scenario.runFor(time.Minute)
-		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, scenario.sendOnce(scenario.machines[0], read).Error.GetCode())
-		assert.Nil(knownbug.ExpectFailure(scenario.t, "stale-roles-without-directory"), scenario.sendOnce(separated, read).Get)
-	})
-}

@@ -173,7 +173,7 @@ func TestLoadOfChunks(t *testing.T) {
 			var versions []*pb.Version
 			require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
 				gateway.process.Post(func() {
-					gateway.node.Coordinator.ScanVersions(scan, func(page *pb.ScanVersionsResponse, failure *pb.Error) {
+					gateway.node.Coordinator.ScanVersions("", scan, func(page *pb.ScanVersionsResponse, failure *pb.Error) {
 						versions = page.GetVersions()
 						done(failure)
 					})

@@ -12,7 +12,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -93,18 +92,12 @@ func TestLimitsApplyOnALeaderThatHasMissedTheirChange(t *testing.T) {
 	write.Cutoff = scenario.servePut(gateway, 8)
 	scenario.transferLeader(identity.DirectoryShardID+2, gateway)
 	scenario.runFor(3 * time.Second)
-	// The gateway keeps its lead, because it gets the messages of its replicas.
-	scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, _ []byte) bool {
-		return from != gateway.id && to != gateway.id || channel != transport.ChannelRPC
-	})
+	scenario.dropDirectoryCalls(gateway)
 	scenario.changePurgeSettings(scenario.machines[3], &pb.ChangePurgeSettingsRequest{MaxBytes: 1})
 	failure := scenario.waitForCall(func(done func(*pb.Error)) {
 		gateway.process.Post(func() { gateway.node.Purges.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), done) })
 	})
-	if failure != nil {
-		require.ErrorContains(t, failure, "above the limit of 1")
-	}
-	assert.NotNil(knownbug.ExpectFailure(t, "old-limits-after-crash"), failure)
+	require.ErrorContains(t, failure, "above the limit of 1")
 }
 
 func TestDeposedDirectoryLeaderNamesTheHoldThatDelaysAPurge(t *testing.T) {

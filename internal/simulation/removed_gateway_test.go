@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// No other node authorizes a cutoff, a purge's claim or a hold again.
 func TestDecommissionedNodeServesNoRevokedUser(t *testing.T) {
 	runScenario(t, addSixthMachine, func(scenario *scenario) {
 		tenant, spare := scenario.newUserClient(), scenario.decommissionSpare()
@@ -25,16 +24,23 @@ func TestDecommissionedNodeServesNoRevokedUser(t *testing.T) {
 	})
 }
 
-func TestRevocationWaitsForANodeThatHasNotLearnedOfItsDecommission(t *testing.T) {
+func TestNodeThatHasNotLearnedOfItsDecommissionServesNoRevokedUser(t *testing.T) {
 	runScenario(t, addSixthMachine, func(scenario *scenario) {
 		tenant, operator, spare := scenario.newUserClient(), scenario.machines[0], scenario.machines[founderCount]
 		spare.process.Pause()
-		defer spare.process.Resume()
 		request := &pb.SetNodeStateRequest{NodeId: uint32(spare.id), State: pb.NodeState_NODE_STATE_DECOMMISSIONING}
 		operator.process.Post(func() { operator.node.Directory.SetNodeState(request, func(*pb.Error) {}) })
 		require.True(scenario.t, scenario.waitUntil(func() bool {
 			return operator.node.Directory.GetNode(spare.id).State == pb.NodeState_NODE_STATE_DECOMMISSIONED
 		}, time.Minute))
-		require.Contains(scenario.t, scenario.runOnGate(operator, tenant.user.revokeRole).GetMessage(), "nodes [6]")
+		require.Nil(scenario.t, scenario.runOnGate(operator, tenant.user.revokeRole))
+		scenario.putKey(8, 1)
+		scenario.dropDirectoryCalls(spare)
+		defer scenario.world.SetFilter(nil)
+		spare.process.Resume()
+		for _, request := range scenario.listUserRequests(tenant.user.name, 1, scenario.history.highestTimestamp) {
+			require.NotNil(scenario.t, scenario.serveForUser(spare, tenant.user.name, request).Error, request)
+		}
+		require.False(scenario.t, spare.node.Directory.IsNodeRemoved())
 	})
 }

@@ -107,6 +107,8 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 			gateway.node.Purges.CreateHold(&pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.Span{Start: makeKey(1)})},
 				purge.HoldOwner{}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 		}))
+		fence := scenario.issueFence(gateway) // A server adds the sequence to every change.
+		fence.RolesSequence = gateway.node.Access.GetRolesSequence(tenant.name)
 		removeInterceptor := scenario.world.AddInterceptor(
 			func(from, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
 				if from != gateway.id || channel == transport.ChannelReplica || !bytes.Contains(payload, []byte("gc_policy")) {
@@ -120,7 +122,7 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 			return policy.AuthorizeHold(tenant.name, hold.Span.GetKeySpan())
 		}
 		gateway.process.Post(func() {
-			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case"}, "tenant", authorize, func(*pb.Hold, *pb.Error) {})
+			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case", Fence: fence}, "tenant", authorize, func(*pb.Hold, *pb.Error) {})
 		})
 		scenario.runFor(25 * time.Second)
 		removeInterceptor()
@@ -174,12 +176,13 @@ func TestRestartedNodeDoesNotTrustItsStoredRoles(t *testing.T) {
 		tenant, restarted := scenario.newUserClient(), scenario.machines[4]
 		scenario.runFor(time.Second)
 		restarted.kill(forever)
-		require.ErrorContains(scenario.t, scenario.runOnGate(scenario.machines[0], tenant.user.revokeRole), "nodes [5]")
+		require.Nil(scenario.t, scenario.runOnGate(scenario.machines[0], tenant.user.revokeRole))
 		restarted.scheduleStart(0)
 		scenario.runUntil(func() bool { return restarted.node != nil }, time.Second)
 		request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey(makeKey(1)))}}}
+		request.Principal = tenant.user.name
 		require.NotNil(scenario.t, scenario.runOnGate(restarted, func(gate *access.Gate, done func(*pb.Error)) {
-			gate.Serve(tenant.user.name, request, func(response *pb.Response) { done(response.Error) },
+			gate.ServeClient(request, func(response *pb.Response) { done(response.Error) },
 				func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
 		}))
 	})

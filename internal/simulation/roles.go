@@ -68,10 +68,7 @@ func (user *user) grantRole(gate *access.Gate, done func(*pb.Error)) {
 		ReadSpans: spans, WriteSpans: spans, RangeDeleteSpans: spans, SealSpans: spans, HoldSpans: spans,
 	}
 	change := &pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_ADD, Role: role}
-	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) {
-		gate.AnnounceRoles(func() {})
-		done(failure)
-	})
+	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) { done(failure) })
 }
 
 func (user *user) revokeRole(gate *access.Gate, done func(*pb.Error)) {
@@ -142,7 +139,8 @@ func (client *client) attachUser(request *pb.Request, done func(*pb.Response)) f
 	}
 	wasRevoked := user.isRevoked
 	return func(response *pb.Response) {
-		if wasRevoked && response.Error == nil {
+		// A node answers a probe without asking another, and the answer has no row or timestamp.
+		if wasRevoked && response.Error == nil && request.GetRoute == nil {
 			client.cluster.reportFailure("%s sent %v after its revocation, and was served", user.name, request)
 		}
 		done(response)

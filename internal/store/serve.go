@@ -16,6 +16,11 @@ import (
 // are sorted and distinct. A read with a timestamp uses any replica; the others need the leader. respond runs on the
 // loop for a write, and on any goroutine for a read.
 func (store *Store) Serve(request *pb.Request, respond Responder) {
+	store.ServeGuarded(request, nil, respond)
+}
+
+// ServeGuarded is Serve for a request that guard may refuse.
+func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Responder) {
 	key := getRoutingKey(request)
 	local := store.findShard(key)
 	if local == nil {
@@ -27,12 +32,12 @@ func (store *Store) Serve(request *pb.Request, respond Responder) {
 		return
 	}
 	local.load.recordRequest(key, request)
-	store.serveOnShard(local.id, local, request, respond)
+	store.serveOnShard(local.id, local, request, guard, respond)
 }
 
 // ServeDirectory is Serve for the directory shard's key space.
 func (store *Store) ServeDirectory(request *pb.Request, respond Responder) {
-	store.serveOnShard(identity.DirectoryShardID, store.shardsByID[identity.DirectoryShardID], request, respond)
+	store.serveOnShard(identity.DirectoryShardID, store.shardsByID[identity.DirectoryShardID], request, nil, respond)
 }
 
 func getRoutingKey(request *pb.Request) []byte {
@@ -50,31 +55,35 @@ func getRoutingKey(request *pb.Request) []byte {
 	}
 }
 
-func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, respond Responder) {
+func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, guard Guard, respond Responder) {
 	target, failure := store.getReplica(id, local)
 	parameter := "read_timestamp"
 	timestamp := hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
 	if request.Write != nil {
 		parameter, timestamp = "cutoff", hlc.Timestamp(request.Write.Cutoff)
 	}
+	respondToRead := respond
+	if guard != nil && failure == nil && request.Write == nil {
+		respondToRead = guardRead(guard, target.GetMachine(), respond)
+	}
 	switch {
 	case failure != nil:
 	case !store.isTimestampAllowed(target, timestamp):
-		store.serveAfterPoll(id, parameter, timestamp, request, respond)
+		store.serveAfterPoll(id, parameter, timestamp, request, guard, respond)
 	case request.Write != nil && !store.isAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
-		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, respond)
+		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, guard, respond)
 	case request.Write != nil:
-		target.Write(request.Write, respond)
+		target.WriteGuarded(request.Write, guard, respond)
 	case request.Get != nil:
-		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respond)
+		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respondToRead)
 	case request.MultiGet != nil && local.span.ContainsSpan(shard.GetKeyHull(request.MultiGet.Keys)):
-		target.Read(request, shard.GetKeyHull(request.MultiGet.Keys), timestamp, respond)
+		target.Read(request, shard.GetKeyHull(request.MultiGet.Keys), timestamp, respondToRead)
 	case request.GetUsage != nil && local.span.ContainsSpan(request.GetUsage.Span.GetKeySpan()):
-		store.serveUsage(target, request.GetUsage.Span.GetKeySpan(), respond)
+		store.serveUsage(target, request.GetUsage.Span.GetKeySpan(), respondToRead)
 	case request.Scan == nil && request.MultiGet == nil && request.GetUsage == nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a direct request must be a write, a get or a scan")
 	case request.Scan != nil && local.span.ContainsSpan(request.Scan.Span.GetKeySpan()):
-		target.Read(request, request.Scan.Span.GetKeySpan(), hlc.Timestamp(request.Scan.ReadTimestamp), respond)
+		target.Read(request, request.Scan.Span.GetKeySpan(), hlc.Timestamp(request.Scan.ReadTimestamp), respondToRead)
 	default:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the read extends past the end of shard %d", id)
 		failure.Routes = []*pb.Route{target.GetRoute()}
@@ -85,7 +94,8 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 }
 
 // serveAfterPoll serves request once timestamp, the value of its parameter, is allowed.
-func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timestamp hlc.Timestamp, request *pb.Request, respond Responder) {
+func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timestamp hlc.Timestamp, request *pb.Request, guard Guard,
+	respond Responder) {
 	store.awaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
 		switch {
 		case failure != nil:
@@ -93,7 +103,7 @@ func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timest
 		case id == identity.DirectoryShardID:
 			store.ServeDirectory(request, respond)
 		default:
-			store.Serve(request, respond)
+			store.ServeGuarded(request, guard, respond)
 		}
 	})
 }

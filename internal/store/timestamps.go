@@ -225,6 +225,7 @@ func (store *Store) makeVoterReport(voter *replica.Replica) *storepb.VoterReport
 		Term: status.Term, LeaderFloor: uint64(status.LeaderFloor), LastIndex: status.LastIndex, LastTerm: status.LastTerm,
 		IsVoter: status.IsVoter, CanLead: store.host.Liveness.CanLead(store.options.NodeID), RejoinChecksum: status.RejoinChecksum,
 		Incarnation: uint64(status.Own.Incarnation), RejoinTimestamp: uint64(status.Own.Timestamp), Rejoins: status.Rejoins,
+		RolesVersion: voter.GetRolesVersion(),
 	}
 	if clock := store.options.Clock; clock.HasReference() {
 		report.ClockTimestamp = uint64(clock.GetReferenceTime())

@@ -17,7 +17,7 @@ import (
 const maxVersionScanCount = 32
 
 // ScanVersions reads one page of request from span, the part of it that the shard holds. done runs on the loop.
-func (store *Store) ScanVersions(id identity.ShardID, span keyspan.Span, request *pb.ScanVersionsRequest,
+func (store *Store) ScanVersions(id identity.ShardID, span keyspan.Span, request *pb.ScanVersionsRequest, guard Guard,
 	done func(*pb.ScanVersionsResponse, *pb.Error),
 ) {
 	isQueued := false
@@ -35,7 +35,15 @@ func (store *Store) ScanVersions(id identity.ShardID, span keyspan.Span, request
 		done(page, failure)
 	}
 	inspectVersions(store, id, span, hlc.Timestamp(request.ReadTimestamp), admit, finish, func(machine *shard.Machine) (*pb.ScanVersionsResponse, error) {
-		return machine.ScanVersions(request, span)
+		page, err := machine.ScanVersions(request, span)
+		if err != nil {
+			return nil, err
+		}
+		failure := guard.CheckRead(machine)
+		if failure != nil {
+			return nil, failure
+		}
+		return page, nil
 	})
 }
 
