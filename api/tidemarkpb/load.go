@@ -41,7 +41,8 @@ func (request *LoadRequest) Validate() *Error {
 		case len(row.Value) > MaxValueBytes:
 			return newInvalidError("rows[%d].value has %d bytes, above the limit of %d", index, len(row.Value), MaxValueBytes)
 		case index > 0 && bytes.Compare(request.Rows[index-1].Key, row.Key) >= 0:
-			return newInvalidError("rows[%d].key is %s, expected a key above %s", index, quoteKey(row.Key), quoteKey(request.Rows[index-1].Key))
+			return newInvalidError("rows[%d].key is %s, expected a key above %s",
+				index, quoteKey(row.Key), quoteKey(request.Rows[index-1].Key))
 		}
 	}
 	return cmp.Or(validateOrigin("as_of", request.AsOf), validateOrigin("default_origin", request.DefaultOrigin))
@@ -93,7 +94,8 @@ func (request *CreateLoadJobRequest) Validate() *Error {
 	case request.Name == "" || len(request.Name) > MaxLoadJobNameBytes || !utf8.ValidString(request.Name):
 		return newInvalidError("the job's name is %.200q, expected 1 to %d bytes of UTF-8", request.Name, MaxLoadJobNameBytes)
 	case request.GetDuration() > MaxLoadJobDuration:
-		return newInvalidError("the job's duration is %d seconds, above the limit of %d", request.DurationSeconds, MaxLoadJobDuration/time.Second)
+		return newInvalidError("the job's duration is %d seconds, above the limit of %d",
+			request.DurationSeconds, MaxLoadJobDuration/time.Second)
 	}
 	return cmp.Or(request.Span.Validate("span"), validateOrigin("as_of", request.AsOf))
 }

@@ -110,7 +110,9 @@ func (attempt *attempt) readReceipts(after, through hlc.Timestamp, selectCutoff 
 		next()
 		return
 	}
-	query := purge.CutoffQuery{Keys: attempt.keys, CommittedAfter: after, CommittedThrough: through, ExemptIDs: attempt.request.UndonePurgeIds}
+	query := purge.CutoffQuery{
+		Keys: attempt.keys, CommittedAfter: after, CommittedThrough: through, ExemptIDs: attempt.request.UndonePurgeIds,
+	}
 	options.Receipts.FindCutoffs(query, func(cutoffs purge.Cutoffs, failure *pb.Error) {
 		for index, found := range cutoffs.ByKey {
 			cutoff := selectCutoff(&attempt.histories[index])

@@ -53,7 +53,9 @@ func (service *Service) CreateLoadJob(request *pb.CreateLoadJobRequest, owner Lo
 				done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the load job %q ended while it was being created", request.Name))
 			default:
 				job := service.policy.LoadJobs[index]
-				coordinator.LogGCPolicy(job.Span.GetKeySpan(), service.policy, func(_ hlc.Timestamp, failure *pb.Error) { done(job, failure) })
+				coordinator.LogGCPolicy(job.Span.GetKeySpan(), service.policy, func(_ hlc.Timestamp, failure *pb.Error) {
+					done(job, failure)
+				})
 			}
 		})
 	})
@@ -160,7 +162,9 @@ func (service *Service) expireLoadJobs() {
 }
 
 func findLoadJob(policy *shardpb.GCPolicy, name string) (index int, isFound bool) {
-	return slices.BinarySearchFunc(policy.GetLoadJobs(), name, func(job *pb.LoadJob, name string) int { return strings.Compare(job.Name, name) })
+	return slices.BinarySearchFunc(policy.GetLoadJobs(), name, func(job *pb.LoadJob, name string) int {
+		return strings.Compare(job.Name, name)
+	})
 }
 
 func isSameLoadJob(job *pb.LoadJob, request *pb.CreateLoadJobRequest) bool {

@@ -33,8 +33,8 @@ func (proposer *proposer) checkLoad(load *shardpb.Load) *pb.Error {
 	case !span.ContainsKey(load.Rows[0].Key) || !span.ContainsKey(load.Rows[len(load.Rows)-1].Key):
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold all keys of the load")
 	case hlc.Timestamp(load.FilterTimestamp) < threshold:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "the rows were filtered at %d, below the GC threshold %d of shard %d",
-			load.FilterTimestamp, threshold, replica.shardID)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD,
+			"the rows were filtered at %d, below the GC threshold %d of shard %d", load.FilterTimestamp, threshold, replica.shardID)
 	}
 	return proposer.checkWrite(probePut, false)
 }

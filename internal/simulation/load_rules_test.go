@@ -148,7 +148,8 @@ func TestLoadRulesOfTheLog(t *testing.T) {
 				var builder shard.EntryBuilder
 				builder.AddCommand(&shardpb.Command{Kind: &shardpb.Command_Load{Load: command}})
 				expected := hlc.Timestamp(command.FilterTimestamp)
-				require.Equal(scenario.t, expected, shard.GetEntryWatermark(raft.Entry{Data: builder.Finish(expected + 9)}, expected+8))
+				entry := raft.Entry{Data: builder.Finish(expected + 9)}
+				require.Equal(scenario.t, expected, shard.GetEntryWatermark(entry, expected+8))
 			}
 		},
 		"applyChecksThreshold": func(scenario *loadScenario) {

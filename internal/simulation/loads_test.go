@@ -104,7 +104,9 @@ func TestLoadWithUndo(t *testing.T) {
 func TestLoadOfChunks(t *testing.T) {
 	runLoadScenarios(t, map[string]func(*loadScenario){
 		"omits sealed keys": func(scenario *loadScenario) {
-			scenario.requireResultDespite(scenario.makeChunk(oldOrigin), resultSealed, func() { scenario.requireSealChange(scenario.span, false) })
+			scenario.requireResultDespite(scenario.makeChunk(oldOrigin), resultSealed, func() {
+				scenario.requireSealChange(scenario.span, false)
+			})
 			scenario.requireOmission(scenario.makeChunk(oldOrigin), resultSealed)
 		},
 		"logs no key that a split has taken": func(scenario *loadScenario) {
@@ -120,7 +122,8 @@ func TestLoadOfChunks(t *testing.T) {
 			chunk := scenario.makeChunk(0)
 			chunk.Rows = nil
 			for index := range 3000 {
-				chunk.Rows = append(chunk.Rows, &pb.Row{Key: fmt.Appendf(makeKey(index/1500*9), "/%04d", index), Value: scenario.drawValue()})
+				key := fmt.Appendf(makeKey(index/1500*9), "/%04d", index)
+				chunk.Rows = append(chunk.Rows, &pb.Row{Key: key, Value: scenario.drawValue()})
 			}
 			expected := slices.Repeat([]pb.LoadResult{resultLoaded}, len(chunk.Rows))
 			expected[1400], expected[2999] = resultDeleted, resultPurged
@@ -227,7 +230,8 @@ func TestLoadJob(t *testing.T) {
 			scenario.runFor(2 * time.Second)
 			renewed, _ := scenario.tryCreateJob(request, purge.LoadJobOwner{})
 			require.Equal(t, created.AsOf, renewed.AsOf)
-			_, failure := scenario.tryCreateJob(&pb.CreateLoadJobRequest{Name: "job", Span: pb.NewSpan(keyspan.Span{})}, purge.LoadJobOwner{})
+			wider := &pb.CreateLoadJobRequest{Name: "job", Span: pb.NewSpan(keyspan.Span{})}
+			_, failure := scenario.tryCreateJob(wider, purge.LoadJobOwner{})
 			require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, failure.GetCode())
 			scenario.runFor(2 * time.Second)
 			require.Len(t, scenario.listJobs(), 1)

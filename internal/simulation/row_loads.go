@@ -68,7 +68,8 @@ func callNodeOnce[Result any](cluster *cluster, start func(*node.Node, func(Resu
 func (cluster *cluster) recordRowLoad(request *pb.LoadRequest) func(*pb.LoadResponse, *pb.Error) {
 	history := &cluster.history
 	record := &checker.Load{
-		StartTime: cluster.getTime(), AsOf: request.AsOf, FillsAbsentKeys: request.FillsAbsentKeys, AllowsLostDeletes: request.AllowLostDeletes,
+		StartTime: cluster.getTime(), AsOf: request.AsOf, FillsAbsentKeys: request.FillsAbsentKeys,
+		AllowsLostDeletes: request.AllowLostDeletes,
 	}
 	for _, purgeID := range request.UndonePurgeIds {
 		commit, _ := shardpb.ParsePurgeID(purgeID)
