@@ -26,9 +26,10 @@ type writeID struct {
 // call is one operation with its retries. It has one owner at a time: a running goroutine, the
 // pending calls of a connection, or the delayed calls of the monitor.
 type call struct {
-	client *Client
-	ctx    context.Context
-	done   func(*pb.Response, error)
+	client  *Client
+	binding *binding
+	ctx     context.Context
+	done    func(*pb.Response, error)
 	// preferred, if not nil, is the node for a GetTimestamp until an attempt fails.
 	preferred *connection
 	// probe is set if the call is a probe, which has one attempt and does not count as pending.
@@ -72,8 +73,9 @@ func (client *Client) encodeCall(ctx context.Context, request *pb.Request, size 
 	bounds := append(append(payload[size:], span.Start...), span.End...)
 	now := client.getTime()
 	return &call{
-		client: client, ctx: ctx, payload: payload, startTime: now, attemptTime: now, isNamed: request.Write.GetPurge().GetName() != "",
-		retry: routing.MakeCall(request, keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]}),
+		client: client, binding: client.getBinding(ctx), ctx: ctx, payload: payload, startTime: now, attemptTime: now,
+		isNamed: request.Write.GetPurge().GetName() != "",
+		retry:   routing.MakeCall(request, keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]}),
 	}
 }
 
@@ -94,7 +96,7 @@ func (client *Client) issueIDs(calls []*call) {
 	for _, call := range calls {
 		if call.retry.Operation == routing.OperationWrite && call.id.sequence == 0 {
 			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
-			call.id.afterTimestamp = client.received.getAfterTimestamp(timestamp)
+			call.id.afterTimestamp = call.binding.received.getAfterTimestamp(timestamp)
 			call.id.timestamp = cmp.Or(Timestamp(call.retry.GetRequiredIDTimestamp()), timestamp)
 		}
 	}
@@ -140,6 +142,9 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	client := call.client
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
+	if call.binding != client.binding.Load() {
+		return nil, false
+	}
 	segment := call.findSegment()
 	node, isDirect := call.retry.SelectTarget(segment, call)
 	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
@@ -179,11 +184,15 @@ func (call *call) FindResponsiveNode() identity.NodeID {
 // handleResponse does not retain response, nor does call.done.
 func (call *call) handleResponse(response *pb.Response) {
 	if call.probe != nil {
-		call.client.monitor.finishProbe(call.probe, response)
+		call.client.monitor.finishProbe(call, response)
+		return
+	}
+	if cause := call.binding.getEndCause(); cause != nil && errors.Is(cause, ErrClusterReplaced) {
+		call.fail(cause)
 		return
 	}
 	if failure := call.retry.ReadResponse(response); failure != nil {
-		call.client.updateRoutes(failure.Routes)
+		call.client.updateRoutes(call.binding, failure.Routes)
 		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && len(failure.Routes) == 0 {
 			call.client.monitor.needsRoutes.Store(true)
 		}
@@ -195,14 +204,14 @@ func (call *call) handleResponse(response *pb.Response) {
 		call.client.monitor.recordRecovery(call.retry.GetRoute())
 	}
 	timestamp := max(response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
-	call.client.received.observeTimestamp(timestamp, NewTimestamp(time.Now()))
+	call.binding.received.observeTimestamp(timestamp, NewTimestamp(time.Now()))
 	call.finish(response, nil)
 }
 
 // handleFailure retries or ends the call after a failed attempt.
 func (call *call) handleFailure(failure *pb.Error) {
 	if call.probe != nil {
-		call.client.monitor.finishProbe(call.probe, nil)
+		call.client.monitor.finishProbe(call, nil)
 		return
 	}
 	isRetryable, needsNewID := call.retry.HandleFailure(failure)
@@ -229,7 +238,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 
 // getEndCause returns why the call may not continue, or nil.
 func (call *call) getEndCause(now time.Duration) error {
-	if cause := call.client.getEndCause(call.ctx); cause != nil {
+	if cause := cmp.Or(call.ctx.Err(), call.binding.getEndCause()); cause != nil {
 		return cause
 	}
 	if now-call.startTime >= call.client.options.Timeout {
@@ -242,6 +251,14 @@ func (call *call) getEndCause(now time.Duration) error {
 
 // fail ends the call with its last failure. cause is nil if that failure is not retryable.
 func (call *call) fail(cause error) {
+	if errors.Is(cause, ErrClusterReplaced) {
+		failure := &Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "the call is not repeated on a successor", cause: cause}
+		if call.retry.Operation == routing.OperationWrite {
+			markOutcomeUnknown(failure)
+		}
+		call.finish(nil, failure)
+		return
+	}
 	if call.retry.GetLastFailure() == nil {
 		call.retry.RecordFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not sent"))
 	}

@@ -40,8 +40,11 @@ const (
 type Options struct {
 	// Endpoints are the host:port addresses of any nodes. The client learns the others from them.
 	Endpoints []string
-	// ClusterID, unless zero, is the only cluster that the client accepts. "tidemark status" prints it.
+	// ClusterID, unless zero, is the only cluster that the client accepts, besides its successors. "tidemark status" prints it.
 	ClusterID uint64
+	// StopsAtSuccessor makes every call fail with ErrClusterReplaced once a recovery has replaced the cluster.
+	// Otherwise only the calls in progress do, and later ones go to the successor.
+	StopsAtSuccessor bool
 	// TLS enables TLS if it is not nil. The server must also have the common name of a node.
 	TLS *tls.Config
 	// Timeout limits a call, with its retries, if the call's context has no deadline.
@@ -75,7 +78,10 @@ type Client struct {
 	// overloadEndTime is overloadLifetime after the last refusal by a congested connection.
 	overloadEndTime atomic.Int64
 
-	received receivedTimestamps
+	// binding is that of new calls. It changes under routeMutex.
+	binding atomic.Pointer[binding]
+	// mismatchedAddresses receives the addresses at which another cluster has refused a call.
+	mismatchedAddresses chan string
 
 	sequenceMutex sync.Mutex
 	sequencer     routing.Sequencer
@@ -84,16 +90,13 @@ type Client struct {
 	routeVersion atomic.Uint64
 	// routeMutex guards the fields below.
 	routeMutex  sync.RWMutex
-	clusterID   uint64
 	routes      *routing.Cache
 	connections map[identity.NodeID]*connection
-	// sharedAddresses holds the addresses that have led to more than one node, as a load balancer's does.
-	sharedAddresses sync.Map
 }
 
 // Dial returns a client once one of options.Endpoints has answered with the cluster's routes. It refuses
 // endpoints that belong to two clusters, for which it waits up to a second for the other answers.
-// The client then uses only that cluster, whichever nodes take over its addresses.
+// The client then uses only that cluster and its successors, whichever nodes take over its addresses.
 func Dial(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "Options.Endpoints has 0 addresses, expected at least 1")
@@ -113,46 +116,45 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	options.TLS = security.RequireNodeName(options.TLS)
 	client := &Client{
-		options:     options,
-		id:          max(rand.Uint64(), 1),
-		origin:      time.Now(),
-		clusterID:   options.ClusterID,
-		routes:      routing.NewClientCache(),
-		connections: map[identity.NodeID]*connection{},
+		options:             options,
+		id:                  max(rand.Uint64(), 1),
+		origin:              time.Now(),
+		mismatchedAddresses: make(chan string, maxQueuedMismatchCount),
+		routes:              routing.NewClientCache(),
+		connections:         map[identity.NodeID]*connection{},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
+	client.binding.Store(client.newBinding(recipient.MakeAncestry(options.ClusterID)))
 	client.monitor = newMonitor(client)
 	if err := client.loadFirstRoutes(ctx); err != nil {
 		client.cancel()
 		return nil, err
 	}
 	client.goroutines.Go(client.monitor.run)
+	client.goroutines.Go(client.watchSuccessors)
 	return client, nil
 }
 
 func (client *Client) loadFirstRoutes(ctx context.Context) error {
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
-	if endpoints := client.options.Endpoints; len(endpoints) > 1 && client.clusterID == 0 {
-		clusterID, failure := recipient.FindCluster(ctx, endpoints, func(ctx context.Context, index int) (identity.ClusterID, error) {
-			channel, err := client.newChannel(endpoints[index])
-			if err != nil {
-				return 0, err
-			}
-			defer channel.Close()
-			return recipient.FetchClusterID(ctx, channel)
-		})
-		if failure != nil {
-			return convertError(failure, nil)
-		}
-		client.clusterID = uint64(clusterID)
+	endpoints, first := client.options.Endpoints, client.binding.Load()
+	var failure *pb.Error
+	if client.options.ClusterID != 0 && !client.options.StopsAtSuccessor {
+		first.ancestry, failure = first.ancestry.SelectLatest(client.fetchAncestries(ctx, endpoints)...)
+	} else if client.options.ClusterID == 0 && len(endpoints) > 1 {
+		first.ancestry, failure = recipient.SelectCluster(endpoints, client.fetchAncestries(ctx, endpoints))
+	}
+	if failure != nil {
+		return convertError(failure, nil)
 	}
 	_, err := client.GetRoutes(ctx)
 	return err
 }
 
-// limitContext applies Options.Timeout unless ctx has a deadline.
+// limitContext binds ctx to the present cluster, and applies Options.Timeout unless ctx has a deadline.
 func (client *Client) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx = client.bindContext(ctx)
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return context.WithCancel(ctx)
 	}
@@ -164,17 +166,12 @@ func (client *Client) getEndCause(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if client.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	return nil
+	return client.getBinding(ctx).getEndCause()
 }
 
-// GetClusterID returns the ID of the client's cluster.
+// GetClusterID returns the ID of the client's cluster, which changes when the client follows a successor.
 func (client *Client) GetClusterID() uint64 {
-	client.routeMutex.RLock()
-	defer client.routeMutex.RUnlock()
-	return client.clusterID
+	return uint64(client.getAncestry(client.binding.Load()).GetClusterID())
 }
 
 // Close fails the unanswered calls with ErrClosed, and returns when the client's goroutines have

@@ -43,11 +43,12 @@ var (
 // connection is the stream to one node. It connects on first use, and reconnects until it is closed.
 type connection struct {
 	client  *Client
+	binding *binding
 	node    identity.NodeID
 	address string
 	// congestionMessage is formatted once, because refusals come at the highest rates.
 	congestionMessage string
-	// lifetime ends with close or Client.Close.
+	// lifetime ends with close or with the binding.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// wake tells the sender that there are unsent calls.
@@ -77,9 +78,9 @@ type connection struct {
 }
 
 func newConnection(client *Client, node identity.NodeID, address string) *connection {
-	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1)}
+	connection := &connection{client: client, binding: client.binding.Load(), node: node, address: address, wake: make(chan struct{}, 1)}
 	connection.congestionMessage = fmt.Sprintf("over %d calls wait to be sent to node %d, during a lasting overload", initialWindowSize, node)
-	connection.lifetime, connection.cancel = context.WithCancel(client.lifetime)
+	connection.lifetime, connection.cancel = context.WithCancel(connection.binding.lifetime)
 	return connection
 }
 
@@ -112,7 +113,7 @@ func (connection *connection) isUnused() bool { return !connection.isStarted.Loa
 
 // getRecipient returns the node that every stream and call of the connection must reach.
 func (connection *connection) getRecipient() recipient.Identity {
-	return recipient.Identity{ClusterID: identity.ClusterID(connection.client.GetClusterID()), NodeID: connection.node}
+	return recipient.Identity{ClusterID: connection.client.getAncestry(connection.binding).GetClusterID(), NodeID: connection.node}
 }
 
 func (connection *connection) isConnected() bool {
@@ -257,7 +258,8 @@ func (connection *connection) run() {
 		startTime := connection.client.getTime()
 		cause := connection.runSession()
 		if recipient.IsMismatch(cause) {
-			connection.client.sharedAddresses.Store(connection.address, nil)
+			connection.binding.sharedAddresses.Store(connection.address, nil)
+			connection.client.reportMismatch(connection.address, cause)
 		}
 		connection.setDownCause(cause)
 		for _, withdrawn := range connection.removePendingCalls(func(*call) error { return cause }) {

@@ -36,6 +36,11 @@ var (
 	ErrCutoffTimeout = errors.New("cutoff timeout")
 	// ErrClosed means that Close ended the call.
 	ErrClosed = errors.New("client is closed")
+	// ErrClusterReplaced means that a recovery founded a successor of the call's cluster, which may lack that cluster's last writes.
+	// The error of a write also matches ErrOutcomeUnknown, and that of a read ErrUnavailable.
+	ErrClusterReplaced = errors.New("a recovery has replaced the cluster")
+	// ErrTwoSuccessors means that two recoveries have continued one cluster. Every further call of the Client fails.
+	ErrTwoSuccessors = fmt.Errorf("%w twice", ErrClusterReplaced)
 )
 
 var errorKinds = map[pb.ErrorCode]error{
@@ -54,7 +59,7 @@ var errorKinds = map[pb.ErrorCode]error{
 }
 
 // Error is the type of every error that a Client returns. It matches its kind in errors.Is, and
-// also context.Canceled, context.DeadlineExceeded or ErrClosed if one of those ended the call.
+// also context.Canceled, context.DeadlineExceeded, ErrClosed or ErrClusterReplaced if one of those ended the call.
 type Error struct {
 	Code    pb.ErrorCode
 	Message string

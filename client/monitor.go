@@ -183,7 +183,7 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 		}
 		if isRouteFailure && !isDue && index >= checkedCount {
 			route := call.findRoute()
-			isDue = route != failedRoute && (route.LeaderNodeId != 0 || route.Shard != failedRoute.GetShard())
+			isDue = route != failedRoute && (route.GetLeaderNodeId() != 0 || route.GetShard() != failedRoute.GetShard())
 		}
 		if isDue || call.getEndCause(now) != nil {
 			// The failure of a call that was held back, or that a success releases, is out of date. If such
@@ -278,7 +278,7 @@ func (monitor *monitor) checkLeader(stalled *call, node identity.NodeID, now tim
 		monitor.stalls[stall{node, segment.Route}] = segment.Span
 	}
 	// After a split, the calls of one route may belong to different shards.
-	if isSmall && attemptRoute != nil && segment.Route.Shard.Generation == attemptRoute.Shard.Generation {
+	if isSmall && attemptRoute != nil && segment.Route.GetShard().GetGeneration() == attemptRoute.Shard.Generation {
 		monitor.leaderChecks[attemptRoute] = err
 	}
 	return err

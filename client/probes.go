@@ -72,19 +72,22 @@ func (monitor *monitor) sendProbe(probe *routing.Probe, now time.Duration) {
 	client.routeMutex.RUnlock()
 	payload, _ := (&pb.Request{GetRoute: &pb.GetRouteRequest{Key: probe.Segment.Span.Start}}).MarshalVT() // It cannot fail.
 	sent := &call{client: client, probe: probe, payload: payload, attemptTime: now, retry: routing.Call{Operation: routing.OperationGet}}
+	if connection != nil {
+		sent.binding = connection.binding
+	}
 	if connection == nil || connection.enqueue(sent) != nil {
-		monitor.finishProbe(probe, nil)
+		monitor.finishProbe(sent, nil)
 	}
 }
 
 // finishProbe runs on any goroutine. response is nil if the node did not answer.
-func (monitor *monitor) finishProbe(probe *routing.Probe, response *pb.Response) {
+func (monitor *monitor) finishProbe(sent *call, response *pb.Response) {
 	route := response.GetGetRoute().GetRoute()
 	if route != nil {
-		monitor.client.updateRoutes([]*pb.Route{route})
+		monitor.client.updateRoutes(sent.binding, []*pb.Route{route})
 	}
 	monitor.mutex.Lock()
-	monitor.probeResults = append(monitor.probeResults, probeResult{probe, route, response != nil, monitor.client.getTime()})
+	monitor.probeResults = append(monitor.probeResults, probeResult{sent.probe, route, response != nil, monitor.client.getTime()})
 	monitor.mutex.Unlock()
 	notifyChannel(monitor.wake)
 }

@@ -20,6 +20,7 @@ func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, 
 // That can take the whole erasure deadline, so only ctx limits the wait, which outlasts outages.
 // It fails with ErrPreconditionFailed if a recovery may have given the purge up.
 func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.Purge, error) {
+	ctx = client.bindContext(ctx)
 	for {
 		purge, err := client.GetPurge(ctx, purgeID)
 		switch {
@@ -38,11 +39,12 @@ func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.P
 
 // waitForDelay returns nil after delay, or earlier why the call may not continue.
 func (client *Client) waitForDelay(ctx context.Context, delay time.Duration) error {
+	bound := client.getBinding(ctx)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-client.lifetime.Done():
-		return ErrClosed
+	case <-bound.lifetime.Done():
+		return bound.getEndCause()
 	case <-time.After(delay):
 		return nil
 	}

@@ -133,7 +133,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		case received.RemainingSpan != nil && missingCount > 0 && len(received.EncodedRows) < pb.MaxPageBytes:
 			next := options
 			next.Timestamp, next.Limit = Timestamp(received.ReadTimestamp), missingCount
-			client.continuePage(ctx, convertSpan(received.RemainingSpan), next, bytes.Clone(received.EncodedRows), done)
+			client.continuePage(client.attachBinding(ctx, call.binding), convertSpan(received.RemainingSpan), next, bytes.Clone(received.EncodedRows), done)
 		case options.BorrowsRows:
 			rows := rowSlices.Get().(*[]Row)
 			page, err := decodePage(response.Scan, (*rows)[:0])
@@ -166,6 +166,7 @@ func (client *Client) Scan(ctx context.Context, span Span, options ScanOptions) 
 // Row. The rows share buffers as those of a Page do. Another iteration yields the same rows.
 func (scanner *Scanner) All() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
+		scanner.ctx = scanner.client.bindContext(scanner.ctx)
 		ctx, cancel := context.WithCancel(scanner.ctx)
 		defer cancel()
 		options, remainingRowCount := scanner.options, cmp.Or(scanner.options.Limit, math.MaxInt)

@@ -114,16 +114,17 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	}()
 	client.routeMutex.Lock()
 	defer client.routeMutex.Unlock()
-	expected := recipient.Identity{ClusterID: identity.ClusterID(client.clusterID)}
+	current := client.binding.Load()
+	expected := recipient.Identity{ClusterID: current.ancestry.GetClusterID()}
 	if failure := expected.Check(recipient.Identity{ClusterID: identity.ClusterID(response.ClusterId)}); failure != nil {
 		return failure
 	}
-	client.clusterID = response.ClusterId
+	current.ancestry = recipient.ReadAncestry(response)
 	addresses := map[identity.NodeID]string{}
 	for _, node := range response.Nodes {
 		addresses[identity.NodeID(node.NodeId)] = node.Address
 	}
-	if _, isShared := client.sharedAddresses.Load(address); !isShared {
+	if _, isShared := current.sharedAddresses.Load(address); !isShared {
 		addresses[identity.NodeID(response.NodeId)] = address
 	}
 	maps.DeleteFunc(client.connections, func(node identity.NodeID, connection *connection) bool {
@@ -144,8 +145,8 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	return nil
 }
 
-// updateRoutes merges the routes that an error carries.
-func (client *Client) updateRoutes(routes []*pb.Route) {
+// updateRoutes merges the routes that an error from the cluster of source carries.
+func (client *Client) updateRoutes(source *binding, routes []*pb.Route) {
 	if len(routes) == 0 {
 		return
 	}
@@ -155,7 +156,9 @@ func (client *Client) updateRoutes(routes []*pb.Route) {
 	}
 	client.routeMutex.Lock()
 	defer client.routeMutex.Unlock()
-	client.mergeRoutes(routes)
+	if source == client.binding.Load() {
+		client.mergeRoutes(routes)
+	}
 }
 
 // mergeRoutes updates the cache. The caller holds routeMutex for writing.

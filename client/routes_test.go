@@ -19,7 +19,7 @@ func TestCachedRouteOutlastsTheReceiveBuffer(t *testing.T) {
 	batch := receivedBatch{buffer: encoded}
 	require.NoError(t, batch.decodeBuffer())
 	client := &Client{routes: routing.NewCache(), monitor: &monitor{}}
-	client.updateRoutes(batch.Responses[0].Error.Routes)
+	client.updateRoutes(nil, batch.Responses[0].Error.Routes)
 	clear(batch.buffer)
 	require.EqualExportedValues(t, expected, client.routes.Find([]byte("c")))
 }
@@ -37,7 +37,7 @@ func TestRouteWithoutALineageReplacesOneOfALowerGeneration(t *testing.T) {
 		{recoveredGeneration + 1, recoveredGeneration + 1, nil},
 		{recoveredGeneration, recoveredGeneration, []*pb.ShardRecovery{{Epoch: 1}}}, // The last one may have been given up.
 	} {
-		client.updateRoutes([]*pb.Route{{Shard: &pb.ShardDescriptor{Id: 2, Generation: update.generation, Lineage: update.lineage}}})
+		client.updateRoutes(client.binding.Load(), []*pb.Route{{Shard: &pb.ShardDescriptor{Id: 2, Generation: update.generation, Lineage: update.lineage}}})
 		client.routeMutex.RLock()
 		actual := client.routes.Find([]byte("c")).Shard.Generation
 		client.routeMutex.RUnlock()

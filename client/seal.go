@@ -33,6 +33,7 @@ func newSealRequest(span Span) *pb.SealRequest {
 
 // ListSeals returns the sealed keys of span, as sorted spans that neither overlap nor touch.
 func (client *Client) ListSeals(ctx context.Context, span Span) (seals []Span, _ error) {
+	ctx = client.bindContext(ctx)
 	var parts []keyspan.Span
 	for remaining := span.toProto(); remaining != nil; {
 		page, err := callPurges(ctx, client, pb.PurgesClient.ListSeals, &pb.ListSealsRequest{Span: remaining})

@@ -39,7 +39,7 @@ func (connection *connection) openTransport(ctx context.Context) (streamTranspor
 		})
 		ctx = expected.Attach(ctx)
 		if !connection.isUp() { // A stream reports its refusal only after the node has counted as up again.
-			if _, err := recipient.FetchClusterID(ctx, channel); err != nil {
+			if _, err := recipient.FetchAncestry(ctx, channel); err != nil {
 				return nil, err
 			}
 		}

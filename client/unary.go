@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/routing"
 )
@@ -36,7 +35,8 @@ func callAddress[Response any](ctx context.Context, client *Client, addresses []
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(client.lifetime, cancel)()
+	bound := client.getBinding(ctx)
+	defer context.AfterFunc(bound.lifetime, cancel)()
 	// The next address is tried after a failure or endpointDelay. If all fail, the call reports the error of the last.
 	var channels []*grpc.ClientConn
 	finishedIndexes := make(chan int, len(addresses))
@@ -61,7 +61,8 @@ func callAddress[Response any](ctx context.Context, client *Client, addresses []
 		case <-time.After(endpointDelay):
 		}
 	}
-	response, err = invoke(recipient.Identity{ClusterID: identity.ClusterID(client.GetClusterID())}.Attach(ctx), channels[addressIndex])
+	response, err = invoke(recipient.Identity{ClusterID: client.getAncestry(bound).GetClusterID()}.Attach(ctx), channels[addressIndex])
+	client.reportMismatch(addresses[addressIndex], err)
 	return response, addressIndex, err
 }
 
@@ -99,7 +100,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		if fence != nil && *fence == nil {
 			var err error
 			if *fence, err = callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: sealSpans}); err != nil {
-				if failure, isFailure := errors.AsType[*Error](err); isFailure && mayHaveApplied {
+				if failure, isFailure := errors.AsType[*Error](err); isFailure && (mayHaveApplied || errors.Is(err, ErrClusterReplaced)) {
 					err = newUnknownChangeError(failure)
 				}
 				return nil, err
@@ -141,7 +142,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 				continue
 			}
 		}
-		if mayHaveApplied {
+		if mayHaveApplied || fence != nil && errors.Is(failure, ErrClusterReplaced) {
 			return nil, newUnknownChangeError(failure)
 		}
 		return nil, failure

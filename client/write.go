@@ -81,6 +81,9 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
+	if len(write.RangeDeletes) > 0 || write.Purge != nil {
+		ctx, done = client.bindContext(ctx), omitReplacedCutoff(done)
+	}
 	if write.Purge.GetName() != "" {
 		write.Purge = proto.CloneOf(write.Purge)
 		write.Purge.RunId = rand.Uint64() | 1

@@ -26,6 +26,7 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 	}
 	cluster, err := client.Dial(ctx, client.Options{
 		Endpoints: app.endpoints, ClusterID: app.clusterID.Load(), TLS: tlsConfig, Timeout: app.timeout, CutoffTimeout: app.cutoffTimeout,
+		StopsAtSuccessor: true,
 	})
 	if err == nil {
 		app.clusterID.CompareAndSwap(0, cluster.GetClusterID())
@@ -41,7 +42,8 @@ func (app *app) connect() (*failoverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &failoverConnection{addresses: app.endpoints, endpoints: channels, clusterID: &app.clusterID, mayHaveChanged: &app.mayHaveChanged}, nil
+	return &failoverConnection{addresses: app.endpoints, endpoints: channels, clusterID: &app.clusterID, mayHaveChanged: &app.mayHaveChanged,
+		observed: &app.observedClusters}, nil
 }
 
 // openChannels returns a channel to each of --endpoints. They are closed when the command ends.
@@ -53,6 +55,7 @@ func (app *app) openChannels() (channels []*grpc.ClientConn, err error) {
 	for _, address := range app.endpoints {
 		// Like the Go client, commands connect directly, whatever HTTPS_PROXY says.
 		channel, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy(),
+			grpc.WithChainUnaryInterceptor(app.observedClusters.interceptMismatch),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
 		if err != nil {
 			return nil, err

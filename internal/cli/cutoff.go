@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -31,13 +32,14 @@ type cutoffAnswer struct {
 // the limit starts with the first answer of an endpoint. The endpoints' clusters are compared only afterwards, because
 // that waits for a silent endpoint.
 func (app *app) fixDefaultCutoff(ctx context.Context, spans []*pb.Span, startTime time.Time) (client.Timestamp, error) {
+	requestTime := time.Now()
 	answer := app.requestCutoff(ctx, spans, startTime)
 	cluster, err := app.dialClient(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if answer.err == nil && uint64(answer.clusterID) != cluster.GetClusterID() {
-		return 0, newInputError("the endpoints name two clusters: %d and %d", answer.clusterID, cluster.GetClusterID())
+	if answer.err == nil && uint64(answer.clusterID) != cluster.GetClusterID() { // A remainder of a predecessor answered first.
+		answer = app.requestCutoff(ctx, spans, cmp.Or(startTime, requestTime))
 	}
 	return answer.cutoff, answer.err
 }
@@ -48,7 +50,7 @@ func (app *app) requestCutoff(ctx context.Context, spans []*pb.Span, startTime t
 	if err != nil {
 		return cutoffAnswer{err: err}
 	}
-	ctx, cancel := app.newRequestContext(ctx)
+	ctx, cancel := app.newRequestContext(recipient.Identity{ClusterID: identity.ClusterID(app.clusterID.Load())}.Attach(ctx))
 	defer cancel()
 	getDeadline := sync.OnceValue(func() time.Time {
 		deadline := time.Now().Add(app.cutoffTimeout)
@@ -66,12 +68,13 @@ func (app *app) requestCutoff(ctx context.Context, spans []*pb.Span, startTime t
 	var calls sync.WaitGroup
 	for _, endpoint := range connection.endpoints {
 		calls.Go(func() {
-			clusterID, err := recipient.FetchClusterID(ctx, endpoint)
+			ancestry, err := recipient.FetchAncestry(ctx, endpoint)
 			if err != nil {
 				return // If no endpoint answers, dialClient says why.
 			}
 			deadline := getDeadline()
-			if answer, isFinal := app.askForCutoff(ctx, endpoint, clusterID, request, slots); isFinal && !time.Now().After(deadline) {
+			answer, isFinal := app.askForCutoff(ctx, endpoint, ancestry.GetClusterID(), request, slots)
+			if isFinal && !time.Now().After(deadline) {
 				answers <- answer
 				cancel()
 			}

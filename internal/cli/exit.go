@@ -76,6 +76,8 @@ func getExitCode(err error) int {
 	code := exitCodeByStatusCode[status.Code(err)]
 	if exit, found := errors.AsType[exitError](err); found {
 		code = exit.code
+	} else if errors.Is(err, client.ErrClusterReplaced) {
+		code = exitOutcomeUnknown
 	} else if failure, found := errors.AsType[*pb.Error](err); found {
 		code = exitCodeByErrorCode[failure.Code]
 	} else if failure, found := errors.AsType[*client.Error](err); found {

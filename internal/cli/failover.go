@@ -38,6 +38,7 @@ type failoverConnection struct {
 	endpoints []*grpc.ClientConn
 	// clusterID is shared by the command's connections, and zero until an endpoint has answered.
 	clusterID *atomic.Uint64
+	observed  *observedClusters
 	// mayHaveChanged is shared likewise, and set once a change of roles, nodes or shards was sent and not refused.
 	mayHaveChanged *atomic.Bool
 	// preferredIndex is the endpoint that answered last.
@@ -47,15 +48,20 @@ type failoverConnection struct {
 // attachCluster returns a context whose calls only the command's cluster accepts.
 func (connection *failoverConnection) attachCluster(ctx context.Context) (context.Context, error) {
 	if connection.clusterID.Load() == 0 {
-		clusterID, failure := recipient.FindCluster(ctx, connection.addresses, func(ctx context.Context, index int) (identity.ClusterID, error) {
-			return recipient.FetchClusterID(ctx, connection.endpoints[index])
+		ancestries := recipient.FetchAncestries(ctx, len(connection.endpoints), func(ctx context.Context, index int) (recipient.Ancestry, error) {
+			return connection.observed.fetchAncestry(ctx, connection.endpoints[index])
 		})
+		latest, failure := recipient.SelectCluster(connection.addresses, ancestries)
 		if failure != nil {
 			return nil, failure
 		}
-		connection.clusterID.CompareAndSwap(0, uint64(clusterID))
+		connection.clusterID.CompareAndSwap(0, uint64(latest.GetClusterID()))
 	}
-	return recipient.Identity{ClusterID: identity.ClusterID(connection.clusterID.Load())}.Attach(ctx), nil
+	return recipient.Identity{ClusterID: identity.ClusterID(connection.clusterID.Load())}.Attach(ctx), connection.checkNotReplaced()
+}
+
+func (connection *failoverConnection) checkNotReplaced() error {
+	return connection.observed.checkNotReplaced(connection.clusterID.Load())
 }
 
 // endpointProbe makes a call that tells whether endpoint can serve others.
@@ -63,7 +69,7 @@ type endpointProbe func(ctx context.Context, endpoint *grpc.ClientConn) error
 
 // probeNode fails if the node is unreachable, still starting or in another cluster.
 func probeNode(ctx context.Context, endpoint *grpc.ClientConn) error {
-	_, err := recipient.FetchClusterID(ctx, endpoint)
+	_, err := recipient.FetchAncestry(ctx, endpoint)
 	return err
 }
 
@@ -145,6 +151,12 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 	if err != nil {
 		return err
 	}
+	err = connection.sendWithFence(ctx, method, request, response, options...)
+	return cmp.Or(connection.checkNotReplaced(), err)
+}
+
+// sendWithFence first gives request a fence, if it is a change that needs one.
+func (connection *failoverConnection) sendWithFence(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	field, sealSpans := pb.FindFenceField(request)
 	if field == nil && isClusterChange(method) {
 		return connection.sendChange(ctx, method, request, response, options...)

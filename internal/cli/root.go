@@ -50,7 +50,8 @@ type app struct {
 	certsDirectory, user string
 
 	// clusterID is that of the first answer. Every later call of the command must reach the same cluster.
-	clusterID atomic.Uint64
+	clusterID        atomic.Uint64
+	observedClusters observedClusters
 	// mayHaveChanged is set once a change of roles, nodes or shards was sent and not refused.
 	mayHaveChanged atomic.Bool
 

@@ -7,23 +7,17 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
-	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 const (
 	// The gRPC metadata keys, whose values are decimal.
 	clusterKey, nodeKey = "tidemark-cluster-id", "tidemark-node-id"
 	mismatchPrefix      = "the address belongs to "
-	// answerWait is how long FindCluster waits for the other endpoints once one has answered.
-	answerWait = time.Second
 )
 
 // Identity names a node. A zero field of an expected identity matches any value.
@@ -32,7 +26,7 @@ type Identity struct {
 	NodeID    identity.NodeID
 }
 
-// Attach makes any other node than expected refuse the gRPC calls with the returned context.
+// Attach makes any other node than expected refuse the gRPC calls with the returned context. It overrides an earlier Attach.
 func (expected Identity) Attach(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, clusterKey, fmt.Sprint(expected.ClusterID), nodeKey, fmt.Sprint(expected.NodeID))
 }
@@ -52,6 +46,11 @@ func (expected Identity) Check(actual Identity) *pb.Error {
 // IsMismatch reports whether err is a result of Check, in this process or the called one.
 func IsMismatch(err error) bool { return err != nil && strings.Contains(err.Error(), mismatchPrefix) }
 
+// IsClusterMismatch is IsMismatch for a node of another cluster.
+func IsClusterMismatch(err error) bool {
+	return err != nil && strings.Contains(err.Error(), mismatchPrefix+"cluster")
+}
+
 // CheckCall compares the identity that an incoming gRPC call expects, if any, with own.
 func CheckCall(ctx context.Context, own Identity) *pb.Error {
 	var ids [2]uint64
@@ -64,49 +63,4 @@ func CheckCall(ctx context.Context, own Identity) *pb.Error {
 		}
 	}
 	return Identity{identity.ClusterID(ids[0]), identity.NodeID(ids[1])}.Check(own)
-}
-
-// FetchClusterID returns the cluster of the node that connection reaches. It fails for a node with an earlier API version.
-func FetchClusterID(ctx context.Context, connection grpc.ClientConnInterface) (identity.ClusterID, error) {
-	response, err := pb.NewKeyValueClient(connection).GetRoutes(ctx, &pb.GetRoutesRequest{Span: pb.NewSpan(keyspan.FromKey([]byte{0}))})
-	if err == nil {
-		err = response.CheckAPIVersion()
-	}
-	return identity.ClusterID(response.GetClusterId()), err
-}
-
-// FindCluster calls fetch for the index of each address, concurrently. It returns the cluster of those
-// that answer, or zero if none does, and INVALID_ARGUMENT if they belong to two clusters.
-func FindCluster(ctx context.Context, addresses []string,
-	fetch func(ctx context.Context, index int) (identity.ClusterID, error)) (identity.ClusterID, *pb.Error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	limitWait := sync.OnceFunc(func() {
-		wait := answerWait
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			wait = min(wait, time.Until(deadline)/4)
-		}
-		time.AfterFunc(wait, cancel)
-	})
-	ids := make([]identity.ClusterID, len(addresses))
-	var calls sync.WaitGroup
-	for index := range addresses {
-		calls.Go(func() {
-			if id, err := fetch(ctx, index); err == nil {
-				ids[index] = id
-				limitWait()
-			}
-		})
-	}
-	calls.Wait()
-	first := 0
-	for index, id := range ids {
-		if ids[first] == 0 {
-			first = index
-		} else if id != 0 && id != ids[first] {
-			return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the endpoints name two clusters: %s belongs to %d, and %s to %d",
-				addresses[first], ids[first], addresses[index], id)
-		}
-	}
-	return ids[first], nil
 }
