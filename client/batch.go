@@ -65,57 +65,6 @@ func (batch *Batch) RequireAbsent(key []byte) {
 	batch.setPrecondition(&pb.Precondition{Key: key, IfAbsent: true})
 }
 
-// RequireNotPurged applies the batch only if no range delete that committed after committedAfter,
-// and within the history, covers a version of key with the given timestamp. It may follow
-// RequireAbsent or RequireTimestamp of the same key.
-func (batch *Batch) RequireNotPurged(key []byte, version, committedAfter Timestamp) {
-	if existing := batch.precondition; existing == nil || existing.IfNotPurged != nil || !slices.Equal(existing.Key, key) {
-		batch.setPrecondition(&pb.Precondition{Key: key})
-	}
-	batch.precondition.IfNotPurged = &pb.PurgeMatch{VersionTimestamp: uint64(version), CommittedAfter: uint64(committedAfter)}
-}
-
-// RequireNotDeleted extends the preceding RequireNotPurged: the batch also fails if the key's last write is a point delete
-// after committedAfter, and within the history. With requiresHistory, it fails with ErrBelowGCThreshold if the key is
-// absent and the history begins after committedAfter.
-func (batch *Batch) RequireNotDeleted(requiresHistory bool) {
-	if match := batch.precondition.GetIfNotPurged(); match != nil {
-		match.IncludesPointDeletes, match.RequiresHistory = true, requiresHistory
-	} else {
-		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "RequireNotDeleted must follow RequireNotPurged")
-	}
-}
-
-// RequireNotUndone extends the preceding RequireNotPurged: the batch also fails if the key's last write
-// is an undo of that version, within the history and after committedAfter. See SetSourceTimestamp.
-func (batch *Batch) RequireNotUndone() {
-	if match := batch.precondition.GetIfNotPurged(); match != nil {
-		match.IncludesUndos = true
-	} else {
-		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "RequireNotUndone must follow RequireNotPurged")
-	}
-}
-
-// SetCheckedThrough extends the preceding RequireNotPurged: the caller has checked the receipts of the range deletes that
-// committed at or below timestamp, and the batch fails with ErrBelowGCThreshold if the history begins after it.
-func (batch *Batch) SetCheckedThrough(timestamp Timestamp) {
-	if match := batch.precondition.GetIfNotPurged(); match != nil {
-		match.CheckedThrough = uint64(timestamp)
-	} else {
-		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "SetCheckedThrough must follow RequireNotPurged")
-	}
-}
-
-// SetSourceTimestamp marks the write of the preceding precondition's key as the undo of the version with the timestamp
-// source. RequireNotDeleted ignores such a delete, and Get returns source for such a put. It changes no row and no range delete.
-func (batch *Batch) SetSourceTimestamp(source Timestamp) {
-	if batch.precondition != nil {
-		batch.precondition.SourceTimestamp = uint64(source)
-	} else {
-		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "SetSourceTimestamp must follow a precondition")
-	}
-}
-
 // SetPurgeName names a batch that has range deletes or point deletes. Its receipt covers both, and a later write with
 // the same name returns the first result for as long as that is kept.
 func (batch *Batch) SetPurgeName(name string) {

@@ -83,6 +83,8 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 		samples[reflect.TypeOf(sample)] = sample
 	}
 	samples[reflect.TypeFor[[]Span]()] = span
+	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
+	samples[reflect.TypeFor[LoadOptions]()] = LoadOptions{AsOf: Timestamp(testTimestamp)}
 	arguments := []reflect.Value{reflect.ValueOf(client), reflect.ValueOf(ctx)}
 	for index := len(arguments); index < method.Type.NumIn(); index++ {
 		parameter := method.Type.In(index)
@@ -298,12 +300,11 @@ func TestPrefixSpanCopiesItsPrefix(t *testing.T) {
 	require.Equal(t, NewSpan([]byte("tenant8/"), []byte("tenant80")), span)
 }
 
-func TestZeroTimestampIsRefusedBesideRequireNotPurged(t *testing.T) {
+func TestZeroRequiredTimestampIsRefused(t *testing.T) {
 	var batch Batch
 	key := []byte("key")
 	batch.Put(key, nil)
 	batch.RequireTimestamp(key, 0)
-	batch.RequireNotPurged(key, Timestamp(testTimestamp), Timestamp(testTimestamp))
 	_, err := startScriptedCluster(t, acknowledgeWrite).dial(t, Options{}).Write(t.Context(), &batch)
 	require.ErrorIs(t, err, ErrInvalidArgument)
 }

@@ -17,6 +17,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Receipts, names and limits without the directory on the data path](purge-receipts.md)
 - [Named purges and request identity](named-purges.md)
 - [Ordering an import against purges](import-and-purges.md)
+- [Import as a client of the servers' load](import-as-a-load.md)
 - [The size of a purge](purge-size-estimates.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
@@ -138,13 +139,16 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](bug-acknowledged-value-stays.md) | open |
-| [A backup loaded with `--overwrite` before an import's undo keeps purged rows](bug-backup-overwrite-before-undo.md) | open |
 | [One unflushed live row keeps a purge from freeing a nearly full disk](bug-buffered-row-blocks-reclamation.md) | open |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](bug-hold-blocks-full-disk.md) | open |
-| [An import counts a restored copy as present, and another import then deletes it](bug-import-skips-restored-copy.md) | open |
+| [A backup loaded with `--overwrite` before an import's undo keeps purged rows](bug-backup-overwrite-before-undo.md) | fixed |
+| [A backup brought back the rows that an import had undone](bug-backup-restores-undone-rows.md) | fixed |
+| [Rows survived a purge during their import](bug-import-concurrent-purge.md) | fixed |
+| [An import counts a restored copy as present, and another import then deletes it](bug-import-skips-restored-copy.md) | fixed |
+| [An import counted rows as present that another import then undid](bug-import-skips-undone-rows.md) | fixed |
 | [A third node is refused by a follower with two addresses in `--join`](bug-join-refused.md) | fixed |
 | [A node that lost its manifest does not rebuild a replica that fits on its disk](bug-kept-log-blocks-rebuild.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
@@ -152,13 +156,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | fixed |
 | [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | fixed |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | fixed |
-| [During an upgrade from `128b67c`, `import` restores point-deleted rows](bug-mixed-import-restores-deleted.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
-| [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](bug-python-isolated-endpoints.md) | open |
+| [During an upgrade from `128b67c`, `import` restores point-deleted rows](bug-mixed-import-restores-deleted.md) | fixed |
+| [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | fixed |
 | [The Python client reports a named purge as refused although its name keeps the cutoff](bug-python-refusal-keeps-claim.md) | fixed |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
@@ -168,9 +172,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | fixed |
-| [A live row that an import's undo restores survives a purge with an earlier cutoff](bug-undo-renews-restored-rows.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
-| [A backup brought back the rows that an import had undone](bug-backup-restores-undone-rows.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
@@ -180,7 +182,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | partly fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
-| [An import counted rows as present that another import then undid](bug-import-skips-undone-rows.md) | partly fixed |
+| [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
 | [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](bug-kept-log-rewrite-memory.md) | partly fixed |
@@ -201,10 +203,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
-| [An import's undo gave a finished import's rows new timestamps](bug-undo-renews-finished-rows.md) | partly fixed |
+| [An import's undo gave a finished import's rows new timestamps](bug-undo-renews-finished-rows.md) | fixed |
+| [A live row that an import's undo restores survives a purge with an earlier cutoff](bug-undo-renews-restored-rows.md) | fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | fixed |
-| [Rows survived a purge during their import](bug-import-concurrent-purge.md) | unfixable |
-| [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
 | [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |

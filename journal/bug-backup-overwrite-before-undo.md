@@ -1,6 +1,9 @@
 # A backup loaded with `--overwrite` before an import's undo keeps purged rows
 
-State: open
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). The backup has the row's origin, which the purge's cutoff covers.
+The test is `TestImportsBetweenACutoffAndItsCommit/backup-overwrite-before-undo`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the import's fixes. `b80e273` has it too.
 - **Symptom.** An import writes 200 rows after a purge's cutoff, an export runs, and the purge commits. `import --overwrite` loads that backup before the first import ends.

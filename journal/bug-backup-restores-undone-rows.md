@@ -1,6 +1,9 @@
 # A backup brought back the rows that an import had undone
 
-State: partly fixed
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). The purge itself hides the row. A later backup lacks it, and an earlier one has its origin, which the cutoff covers.
+The test is `TestImportsBetweenACutoffAndItsCommit/backup-restores-undone-rows`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the fix for [overlapping imports](bug-import-two-runs-restore-purged.md). `b80e273` has it too.
 - **Symptom.** An export ran after an import had written 500 rows above a purge's cutoff, and before it undid them. A plain import of that backup loaded all

@@ -1,6 +1,9 @@
 # Rows survived a purge during their import
 
-State: unfixable
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). A loaded row keeps its origin, so the cutoff covers it whenever the purge commits. The argument below assumed that an imported row is an ordinary write.
+The test is `TestImportsBetweenACutoffAndItsCommit/import-concurrent-purge`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** A purge ran during an import of its span. Both succeeded, and up to 4,096 rows of the file remained.

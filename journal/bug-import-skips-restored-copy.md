@@ -1,6 +1,9 @@
 # An import counts a restored copy as present, and another import then deletes it
 
-State: open
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). No import undoes or restores a row any more, so a row that counts as superseded has a successor that only a deletion removes.
+The test is `TestImportsBetweenACutoffAndItsCommit/import-skips-restored-copy`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the import's fixes. `b80e273` has it too.
 - **Symptom.** Import A, with `--overwrite`, replaces an application's rows during a purge, and its undo restores them as copies. A second purge commits, with a cutoff

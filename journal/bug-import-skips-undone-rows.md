@@ -1,6 +1,9 @@
 # An import counted rows as present that another import then undid
 
-State: partly fixed
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). The higher origin replaces the lower one, so the newer file's row is stored, and the purge removes only the older.
+The test is `TestImportsBetweenACutoffAndItsCommit/import-skips-undone-rows`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the fix for [overlapping imports](bug-import-two-runs-restore-purged.md). `b80e273` has it too.
 - **Symptom.** Import A wrote 500 rows between a purge's cutoff and its commit. Import B, with a newer file and without `--overwrite`, counted them as

@@ -1,6 +1,9 @@
 # During an upgrade from `128b67c`, `import` restores point-deleted rows
 
-State: open
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). Nodes refuse `if_not_purged`, which old commands send, and the new command refuses old nodes.
+The test is `TestImportOfAnEarlierReleaseIsRefused`. The rest of this entry describes the former import.
 
 **Found by:** a model tester of the operator's tools.
 

@@ -1,6 +1,9 @@
 # `import --overwrite` restores a point-deleted row if its key was written again
 
-State: open
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). The leader reads every version above the as-of time before it logs a chunk, and a lower origin replaces no row. `--overwrite` is refused.
+The test is `TestImportsBetweenACutoffAndItsCommit/overwrite-restores-deleted`. The rest of this entry describes the former import.
 
 **Found by:** a model tester of the operator's tools.
 

@@ -1,6 +1,9 @@
 # An import's undo gave a finished import's rows new timestamps
 
-State: partly fixed
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). No import writes another's row again, so every row keeps its timestamp.
+The test is `TestImportsBetweenACutoffAndItsCommit/undo-renews-finished-rows`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the fix for [overlapping imports](bug-import-two-runs-restore-purged.md), which caused it.
 - **Symptom.** Import A overlapped a purge, and import B overwrote its rows from a newer file and ended. A second purge fixed its cutoff, A ended, and the

@@ -1,6 +1,9 @@
 # A live row that an import's undo restores survives a purge with an earlier cutoff
 
-State: open
+State: fixed
+
+Fixed by [loading rows on the servers](import-as-a-load.md). A load never replaces a newer live row, so nothing has to restore it.
+The test is `TestImportsBetweenACutoffAndItsCommit/undo-renews-restored-rows`. The rest of this entry describes the former import.
 
 - **Found by** a model tester of the fix for [overlapping imports](bug-import-two-runs-restore-purged.md). `b80e273` has it too.
 - **Symptom.** `import --overwrite` replaced an application's rows during a purge. A second purge fixed its cutoff, the import restored the rows and ended,

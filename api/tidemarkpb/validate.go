@@ -262,7 +262,11 @@ func (precondition *Precondition) validate() *Error {
 	if precondition == nil {
 		return nil
 	}
-	if precondition.IfAbsent == (precondition.IfTimestamp != 0) && (precondition.IfAbsent || precondition.IfNotPurged == nil) {
+	if precondition.IfNotPurged != nil || precondition.SourceTimestamp != 0 {
+		return newInvalidError("precondition has if_not_purged or source_timestamp, which could restore deleted rows; " +
+			"use Loads.LoadRows, or the import command of this release")
+	}
+	if precondition.IfAbsent == (precondition.IfTimestamp != 0) {
 		return newInvalidError("precondition has if_absent %t and if_timestamp %d, expected exactly one of them",
 			precondition.IfAbsent, precondition.IfTimestamp)
 	}

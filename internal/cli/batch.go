@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/tuple"
 )
@@ -102,9 +103,9 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, []*pb.Span, error) {
 	var batch client.Batch
 	var spans []*pb.Span
 	var batchBytes int
-	err := readLines(reader, func(text []byte) error {
+	err := rowfile.ReadLines(reader, func(text []byte) error {
 		var line batchLine
-		if err := decodeJSONLine(text, &line); err != nil {
+		if err := rowfile.DecodeLine(text, &line); err != nil {
 			return err
 		}
 		operation, err := app.parseBatchLine(&line)
@@ -147,7 +148,7 @@ func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 		}
 		var err error
 		if mutation.Key, err = app.parseBatchKey(line); err == nil && !mutation.Delete {
-			mutation.Value, err = app.decodeData("value", line.Value, line.ValueHex)
+			mutation.Value, err = rowfile.DecodeData("value", line.Value, line.ValueHex, app.isHex)
 		}
 		return &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}, err
 	case "delete_range":
@@ -162,14 +163,14 @@ func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 
 func (app *app) parseBatchKey(line *batchLine) ([]byte, error) {
 	if line.Tuple != nil {
-		return encodeJSONTuple(line.Tuple)
+		return rowfile.EncodeTuple(line.Tuple)
 	}
-	return app.decodeData("key", line.Key, line.KeyHex)
+	return rowfile.DecodeData("key", line.Key, line.KeyHex, app.isHex)
 }
 
 func (app *app) parseBatchSpan(line *batchLine) (*pb.Span, error) {
 	if line.Tuple != nil {
-		prefix, err := encodeJSONTuple(line.Tuple)
+		prefix, err := rowfile.EncodeTuple(line.Tuple)
 		start, end := tuple.GetSpan(prefix)
 		return &pb.Span{Start: start, End: end}, err
 	}

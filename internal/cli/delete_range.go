@@ -205,7 +205,7 @@ func (app *app) getAgeCutoff(ctx context.Context, startTime time.Time, age time.
 		return 0, err
 	}
 	// No row is older than the lowest valid timestamp.
-	return max(min(client.NewTimestamp(startTime), client.Timestamp(routes.ClockTimestamp)).Add(-age), hlc.MinValidTimestamp), nil
+	return max(min(client.NewTimestamp(startTime), client.Timestamp(routes.ClockTimestamp)).Add(-age), hlc.MinOrigin), nil
 }
 
 // purgePreview describes the visible rows that a range delete would remove.

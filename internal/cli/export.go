@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,25 +14,21 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 const (
-	exportFormatVersion = 1
-	// versionsFormatVersion marks an export with --versions, so that no release imports it.
-	versionsFormatVersion = 2
-	defaultHoldDuration   = time.Hour
+	defaultHoldDuration = time.Hour
 	// progressInterval is the time between two progress lines of an export or import.
 	progressInterval = 2 * time.Second
 	// exportPageRows exceeds what fits in a page of typical rows, so pages end by size.
@@ -41,54 +36,6 @@ const (
 )
 
 func init() { registerCommand(groupData, newExportCommand) }
-
-// exportLine is one line of an export file: the header, a row or the footer.
-type exportLine struct {
-	Header    *exportHeader `json:"tidemark_export,omitzero"`
-	Key       *string       `json:"key,omitzero"`
-	KeyHex    *string       `json:"key_hex,omitzero"`
-	Value     *string       `json:"value,omitzero"`
-	ValueHex  *string       `json:"value_hex,omitzero"`
-	Timestamp uint64        `json:"timestamp,string,omitzero"`
-	Footer    *exportFooter `json:"tidemark_export_end,omitzero"`
-	// Only an export with --versions has these.
-	DeletedTimestamp     uint64 `json:"deleted_timestamp,string,omitzero"`
-	OverwrittenTimestamp uint64 `json:"overwritten_timestamp,string,omitzero"`
-}
-
-type exportHeader struct {
-	Version       int    `json:"version"`
-	ClusterID     uint64 `json:"cluster_id,string,omitzero"`
-	ReadTimestamp uint64 `json:"read_timestamp,string"`
-	// StartTimestamp is the earliest read timestamp that an export with --versions covers.
-	StartTimestamp uint64 `json:"start_timestamp,string,omitzero"`
-	// An empty bound means none.
-	StartHex string `json:"start_hex"`
-	EndHex   string `json:"end_hex"`
-	HoldID   string `json:"hold_id"`
-}
-
-type exportFooter struct {
-	RowCount uint64 `json:"row_count"`
-}
-
-func (header *exportHeader) getSpan() (span keyspan.Span, err error) {
-	if header.Version != exportFormatVersion && header.Version != versionsFormatVersion {
-		return span, fmt.Errorf("the export has version %d, expected %d", header.Version, exportFormatVersion)
-	}
-	if span.Start, err = hex.DecodeString(header.StartHex); err == nil {
-		span.End, err = hex.DecodeString(header.EndHex)
-	}
-	return span, err
-}
-
-// encodeExactly returns data as text if it is UTF-8, and otherwise in hexadecimal.
-func encodeExactly(data []byte) (text, exactHex *string) {
-	if utf8.Valid(data) {
-		return new(string(data)), nil
-	}
-	return nil, new(hex.EncodeToString(data))
-}
 
 // exporter writes one export. It has written the header and rowCount rows, and remaining is unread.
 type exporter struct {
@@ -98,17 +45,15 @@ type exporter struct {
 	cluster     *client.Client
 	clusterID   uint64
 	output      *bufio.Writer
-	header      *exportHeader
+	header      *rowfile.Header
 	remaining   keyspan.Span
 	rowCount    uint64
 	hasVersions bool
-	// olderThan is the timestamp of the last written version of the key remaining.Start, or zero.
+	// olderThan is the commit timestamp of the last written version of the key remaining.Start, or zero.
 	olderThan uint64
 	printTime time.Time
 	// isComplete is set if the file already has its footer.
 	isComplete bool
-	// renewalError is the last failure to renew the hold. It may be read once the hold is released.
-	renewalError error
 }
 
 type exportFlags struct {
@@ -201,7 +146,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if file != nil {
 		export.output.Reset(file)
 	}
-	releaseHold, err := export.holdTimestamp(ctx, time.Duration(flags.holdDuration))
+	hold, err := export.holdTimestamp(ctx, time.Duration(flags.holdDuration))
 	if err != nil {
 		if file != nil && !flags.isResumed {
 			err = errors.Join(err, os.Remove(path)) // It is empty, and would be in the way of the next attempt.
@@ -219,10 +164,11 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 		err = cmp.Or(file.Sync(), osfs.New().SyncDirectory(filepath.Dir(path)))
 	}
 	isResumable := err != nil && file != nil && !errors.Is(err, client.ErrBelowGCThreshold)
-	if releaseHold(isResumable); isResumable {
+	renewalError := hold.stopRenewals(isResumable)
+	if isResumable {
 		return fmt.Errorf("%w; run the command again with --resume within %s", err, &flags.holdDuration)
 	} else if err != nil {
-		return errors.Join(err, export.renewalError)
+		return errors.Join(err, renewalError)
 	}
 	return export.printSummary(file == nil)
 }
@@ -271,12 +217,12 @@ func (export *exporter) makeHeader(ctx context.Context, timestamp, startTimestam
 	if cutoff != 0 && errors.Is(err, client.ErrInvalidArgument) { // The clocks behind startTimestamp are ahead of the cluster's.
 		page, err = export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: cutoff, Limit: 1})
 	}
-	export.header = &exportHeader{
-		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
+	export.header = &rowfile.Header{
+		Version: rowfile.RowsFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: makeHoldName("export"),
 		ClusterID: export.clusterID, StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
 	}
 	if export.hasVersions {
-		export.header.Version = versionsFormatVersion
+		export.header.Version = rowfile.VersionsFormatVersion
 	}
 	return err
 }
@@ -286,13 +232,13 @@ func (export *exporter) loadProgress(file *os.File, timestamp uint64) (offset in
 	reader, span := bufio.NewReaderSize(file, 1<<20), export.remaining
 	for lineNumber := 1; !export.isComplete; lineNumber++ {
 		text, err := reader.ReadBytes('\n')
-		var line exportLine
+		var line rowfile.Line
 		if errors.Is(err, io.EOF) && (export.header != nil || len(text) == 0) {
-			export.isComplete = decodeJSONLine(text, &line) == nil && line.Footer != nil
+			export.isComplete = rowfile.DecodeLine(text, &line) == nil && line.Footer != nil
 			break
 		}
 		if err == nil {
-			err = decodeJSONLine(text, &line)
+			err = rowfile.DecodeLine(text, &line)
 		}
 		if export.header == nil && line.Header == nil {
 			return 0, errors.New("the file does not begin with the header of an export")
@@ -308,14 +254,14 @@ func (export *exporter) loadProgress(file *os.File, timestamp uint64) (offset in
 	return offset, nil
 }
 
-func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp uint64) error {
+func (export *exporter) loadLine(line *rowfile.Line, span keyspan.Span, timestamp uint64) error {
 	switch {
 	case export.header == nil:
 		export.header = line.Header
-		if export.hasVersions != (line.Header.Version == versionsFormatVersion) {
+		if export.hasVersions != (line.Header.Version == rowfile.VersionsFormatVersion) {
 			return errors.New("--versions must be as in the interrupted export")
 		}
-		stored, err := line.Header.getSpan()
+		stored, err := line.Header.GetSpan()
 		if err == nil && (!stored.Equal(span) || timestamp != 0 && timestamp != line.Header.ReadTimestamp) {
 			err = fmt.Errorf("the file is an export of %s at %d, which differs from the flags", export.app.formatSpan(stored), line.Header.ReadTimestamp)
 		}
@@ -324,19 +270,19 @@ func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp 
 		export.isComplete = true
 		return nil
 	}
-	key, err := new(app).decodeData("key", line.Key, line.KeyHex)
+	key, err := rowfile.DecodeData("key", line.Key, line.KeyHex, false)
 	if err == nil && !export.remaining.ContainsKey(key) {
 		err = errors.New("the key is out of order, so the file was edited")
 	}
 	export.remaining.Start, export.olderThan = keyspan.GetSuccessor(key), 0
-	if export.hasVersions && line.Timestamp > export.header.StartTimestamp {
-		export.remaining.Start, export.olderThan = key, line.Timestamp
+	if commit := cmp.Or(line.LoadedTimestamp, line.Timestamp); export.hasVersions && commit > export.header.StartTimestamp {
+		export.remaining.Start, export.olderThan = key, commit
 	}
 	export.rowCount++
 	return err
 }
 
-func (export *exporter) writeLine(line *exportLine) error {
+func (export *exporter) writeLine(line *rowfile.Line) error {
 	encoded, err := json.Marshal(line)
 	if err == nil {
 		_, err = export.output.Write(append(encoded, '\n'))
@@ -350,7 +296,7 @@ func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error 
 		return nil
 	}
 	if needsHeader {
-		if err := errors.Join(export.writeLine(&exportLine{Header: export.header}), export.output.Flush()); err != nil {
+		if err := errors.Join(export.writeLine(&rowfile.Line{Header: export.header}), export.output.Flush()); err != nil {
 			return err
 		}
 	}
@@ -363,7 +309,7 @@ func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error 
 			return errors.Join(err, export.output.Flush())
 		}
 	}
-	return errors.Join(export.writeLine(&exportLine{Footer: &exportFooter{RowCount: export.rowCount}}), export.output.Flush())
+	return errors.Join(export.writeLine(&rowfile.Line{Footer: &rowfile.Footer{RowCount: export.rowCount}}), export.output.Flush())
 }
 
 // writeRows requests each page while it encodes the one before.
@@ -387,7 +333,7 @@ func (export *exporter) writeRows(ctx context.Context) error {
 			requestPage(next.page.Remaining)
 		}
 		for _, row := range next.page.Rows {
-			if err := export.writeRow(&exportLine{Timestamp: uint64(row.Timestamp)}, row.Key, row.Value); err != nil {
+			if err := export.writeRow(&rowfile.Line{Timestamp: uint64(row.Timestamp)}, row.Key, row.Value); err != nil {
 				return err
 			}
 		}
@@ -399,9 +345,9 @@ func (export *exporter) writeRows(ctx context.Context) error {
 }
 
 // writeRow completes line with key and value, and writes it.
-func (export *exporter) writeRow(line *exportLine, key, value []byte) error {
-	line.Key, line.KeyHex = encodeExactly(key)
-	line.Value, line.ValueHex = encodeExactly(value)
+func (export *exporter) writeRow(line *rowfile.Line, key, value []byte) error {
+	line.Key, line.KeyHex = rowfile.EncodeData(key)
+	line.Value, line.ValueHex = rowfile.EncodeData(value)
 	export.rowCount++
 	return export.writeLine(line)
 }

@@ -10,19 +10,10 @@ import (
 	"github.com/wilvane/tidemark/client"
 )
 
-// holdTimestamp creates the export's hold, and renews it until the returned function is called.
-// That function releases it, unless isKept is set.
-func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duration) (release func(isKept bool), err error) {
-	if export.isComplete {
-		return func(bool) {}, nil
-	}
-	app := export.app
-	purges, err := app.connectPurges()
-	if err != nil {
-		return nil, err
-	}
-	span, err := export.header.getSpan()
-	if err != nil {
+// holdTimestamp creates the export's hold. It returns nil if the file is already complete.
+func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duration) (*renewedHold, error) {
+	span, err := export.header.GetSpan()
+	if export.isComplete || err != nil {
 		return nil, err
 	}
 	request := &pb.CreateHoldRequest{
@@ -32,55 +23,19 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 	if export.hasVersions { // Zero, in a new export, selects the earliest readable timestamp.
 		request.Timestamp = export.header.StartTimestamp
 	}
-	hold, err := callFleet(ctx, app, purges.CreateHold, request)
-	if getExitCode(err) == exitOutcomeUnknown { // The hold expires, and nothing was exported.
-		err = exitError{err, exitUnavailable}
-	}
+	hold, err := export.app.keepHold(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("create the export's hold: %w", err)
 	}
-	if request.Timestamp = hold.Timestamp; export.hasVersions {
+	if export.hasVersions {
 		// If the GC threshold has just passed the read timestamp, the first page reports that.
-		export.header.StartTimestamp = min(hold.Timestamp, export.header.ReadTimestamp)
-	}
-	request.IsRenewal = true
-	// Renewals are not canceled in flight, so that none can follow the release.
-	ctx = context.WithoutCancel(ctx)
-	stop, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-stop:
-				return
-			case <-time.After(min(duration/4, time.Minute)):
-				// Should the hold expire, reads below the GC threshold fail.
-				if _, err := callFleet(ctx, app, purges.CreateHold, request); err != nil {
-					export.renewalError = err
-				}
-				if pb.GetErrorCode(export.renewalError) == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
-					app.printProgress("The hold %s was released or has expired. The export fails if its timestamp leaves the history.", request.Name)
-					return
-				}
-			}
-		}
-	}()
-	release = func(isKept bool) {
-		close(stop)
-		if <-stopped; isKept {
-			return
-		}
-		_, err := callFleet(ctx, app, purges.ReleaseHold, &pb.ReleaseHoldRequest{Name: request.Name})
-		if code := getExitCode(err); code == exitUnavailable || code == exitOutcomeUnknown {
-			app.printProgress("The hold %s remains for up to %s: %v", request.Name, duration, err)
-		}
+		export.header.StartTimestamp = min(hold.request.Timestamp, export.header.ReadTimestamp)
 	}
 	err = export.advanceReadTimestamp(ctx)
 	if err != nil {
-		release(false)
-		return nil, err
+		return nil, errors.Join(err, hold.stopRenewals(false))
 	}
-	return release, nil
+	return hold, nil
 }
 
 // advanceReadTimestamp moves the timestamp of a new export past the creation of its hold. Once the history has passed an

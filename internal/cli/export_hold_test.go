@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -25,13 +27,18 @@ func TestExportDoesNotRecreateAReleasedHold(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
 	runner, progress := newCommandRunner(t, cluster), make(lineNotifier, 1)
-	written := runner.putRow("a/1", "value")
-	command := newTestImporter(t, cluster, 0).app
-	command.stderr = progress
-	export := &exporter{app: command, header: &exportHeader{Version: exportFormatVersion, ReadTimestamp: uint64(written.Timestamp), HoldID: "export-test"}}
-	releaseHold, err := export.holdTimestamp(t.Context(), 20*time.Second)
+	timestamp, err := strconv.ParseUint(runner.putRow("a/1", "value"), 10, 64)
 	require.NoError(t, err)
-	defer releaseHold(true)
+	command := &app{stderr: progress, endpoints: cluster.GetEndpoints(), timeout: time.Minute}
+	t.Cleanup(func() {
+		for _, cleanup := range command.cleanups {
+			cleanup()
+		}
+	})
+	header := &rowfile.Header{Version: rowfile.RowsFormatVersion, ReadTimestamp: timestamp, HoldID: "export-test"}
+	hold, err := (&exporter{app: command, header: header}).holdTimestamp(t.Context(), 20*time.Second)
+	require.NoError(t, err)
+	defer func() { require.Error(t, hold.stopRenewals(true)) }()
 	runner.requireExit(exitSuccess, "hold", "release", "export-test")
 
 	for hasEnded := false; !hasEnded; {

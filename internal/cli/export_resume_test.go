@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -45,8 +46,8 @@ func TestInterruptedExports(t *testing.T) {
 		path := writeTestFile(t, clusterField.ReplaceAllString(partial, ""))
 		require.Contains(t, runner.requireExit(exitInvalidInput, "export", "--prefix", "a/", path, "--resume").stderr, "lacks its hold")
 
-		var line exportLine
-		require.NoError(t, decodeJSONLine([]byte(complete[:strings.Index(complete, "\n")]), &line))
+		var line rowfile.Line
+		require.NoError(t, rowfile.DecodeLine([]byte(complete[:strings.Index(complete, "\n")]), &line))
 		connection, err := cluster.Nodes[0].Dial()
 		require.NoError(t, err)
 		defer connection.Close()

@@ -43,8 +43,8 @@ func TestExportAndImport(t *testing.T) {
 			runner.requireExit(exitSuccess, "put", "--hex", key, value)
 		}
 		expected, path := runner.readRows("scan", "--hex", "--prefix", "00"), exportTo("--hex", "--prefix", "00")
-		runner.runPurgeAndWait("--hex", "--prefix", "00")
-		require.Equal(t, importCounts{ImportedCount: 3}, runJSON[importCounts](runner, "import", path, "--restore-purged", "--hex"))
+		purge := runner.runPurgeAndWait("--hex", "--prefix", "00")
+		runner.requireImport(importCounts{Loaded: 3}, path, "--undo", purge.PurgeID, "--hex")
 		require.Equal(t, expected, runner.readRows("scan", "--hex", "--prefix", "00"))
 	})
 
@@ -58,30 +58,30 @@ func TestExportAndImport(t *testing.T) {
 		runner.runPurgeAndWait("--start", "a", "--end", "b", "--cutoff", first.CommitTimestamp)
 		runner.requireExit(exitSuccess, "delete", "a/above-cutoff")
 		runner.requireExit(exitSuccess, "put", "a/edited", "2")
-		require.Equal(t, importCounts{ExistingCount: 1, PurgedCount: 2}, runJSON[importCounts](runner, "import", path))
-		require.Equal(t, importCounts{ImportedCount: 1, ExistingCount: 1, PurgedCount: 1}, runJSON[importCounts](runner, "import", path, "--restore-deleted"))
-		require.Equal(t, []string{"a/above-cutoff=1", "a/edited=2"}, runner.readRows("scan", "--prefix", "a/"))
 		for name, content := range listSavedForms(t, readTestFile(t, path)) {
-			require.Equal(t, importCounts{ImportedCount: 2, PurgedCount: 1}, runJSON[importCounts](runner, "import", writeTestFile(t, content), "--overwrite"), name)
+			require.Equal(t, importCounts{Superseded: 1, Deleted: 1, Purged: 1}, runJSON[importCounts](runner, "import", writeTestFile(t, content)), name)
 		}
-		require.Equal(t, []string{"a/above-cutoff=1", "a/edited=1"}, runner.readRows("scan", "--prefix", "a/"))
+		runner.requireRows("a/", "a/edited=2")
 
 		rowsOnly := writeTestFile(t, strings.Join(strings.Split(readTestFile(t, path), "\n")[1:4], "\n"))
 		require.Contains(t, runner.requireExit(exitInvalidInput, "import", rowsOnly).stderr, "--exported-at")
 		foreign := writeTestFile(t, `{"key": "a/foreign", "value": "1"}`)
-		require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--exported-at", first.CommitTimestamp))
-		require.Equal(t, importCounts{ImportedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--restore-purged"))
+		require.Equal(t, importCounts{Purged: 1}, runJSON[importCounts](runner, "import", foreign, "--exported-at", first.CommitTimestamp))
+		require.Equal(t, importCounts{Loaded: 1}, runJSON[importCounts](runner, "import", foreign, "--exported-at", "now"))
 	})
 
-	t.Run("repeated keys keep the order of the file", func(t *testing.T) {
+	t.Run("a repeated key keeps its highest timestamp, or else its first row", func(t *testing.T) {
 		var lines strings.Builder
 		for index := range 20 {
 			fmt.Fprintf(&lines, "{\"key\": \"repeated\", \"value\": \"%d\"}\n", index)
 		}
-		require.Equal(t, importCounts{ImportedCount: 1, ExistingCount: 19}, runJSON[importCounts](runner, "import", writeTestFile(t, lines.String())))
+		require.Equal(t, importCounts{Loaded: 1, Superseded: 19}, runJSON[importCounts](runner, "import", writeTestFile(t, lines.String())))
 		require.Equal(t, []string{"repeated=0"}, runner.readRows("get", "repeated"))
-		require.Equal(t, exitSuccess, runner.runWithInput(lines.String(), "import", "-", "--overwrite").exitCode)
-		require.Equal(t, []string{"repeated=19"}, runner.readRows("get", "repeated"))
+		runner.requireImport(importCounts{Loaded: 1, Superseded: 2}, writeTestFile(t, `
+			{"key": "dated", "value": "old", "timestamp": "2021-01-01T00:00:00Z"}
+			{"key": "dated", "value": "newest", "timestamp": "2023-01-01T00:00:00Z"}
+			{"key": "dated", "value": "newer", "timestamp": "2022-01-01T00:00:00Z"}`), "--exported-at", "now")
+		require.Equal(t, []string{"dated=newest"}, runner.readRows("get", "dated"))
 	})
 
 	t.Run("interrupted runs resume", func(t *testing.T) {
@@ -89,8 +89,8 @@ func TestExportAndImport(t *testing.T) {
 		result := runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines[:len(lines)*5/6+10]))
 		require.Contains(t, result.stderr, "line 5001")
 		require.Contains(t, result.stderr, "5,000 rows before that are done")
-		require.Equal(t, importCounts{SkippedCount: 4990, ExistingCount: 10, ImportedCount: 1000},
-			runJSON[importCounts](runner, "import", writeTestFile(t, lines), "--skip-rows", "4990"))
+		require.Equal(t, loadRecord{Counts: importCounts{Loaded: 1000, Superseded: 10}, SkippedCount: 4990, ExistingCount: 10, ImportedCount: 1000},
+			runJSON[loadRecord](runner, "import", writeTestFile(t, lines), "--skip-rows", "4990"))
 
 		path := exportTo("--prefix", "large/")
 		expected := readTestFile(t, path)
@@ -134,7 +134,7 @@ func TestExportHoldsHistoryAndDelaysErasure(t *testing.T) {
 	const history = 5 * time.Second
 	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{Settings: []string{"--history=" + history.String(), "--erasure-deadline=7s"}}))
 	const rowCount = 12_000 // More than the export reads ahead of its output.
-	runner.requireExit(exitSuccess, "import", writeTestFile(t, makeImportLines("a/", rowCount)))
+	runner.requireExit(exitSuccess, "import", writeTestFile(t, makeImportLines("a/", rowCount)), "--exported-at", "now", "--allow-lost-deletes")
 
 	reader, writer := io.Pipe()
 	go func() {

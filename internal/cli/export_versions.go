@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 )
 
 // writeVersions writes the remaining versions, by key and then newest first.
@@ -18,8 +19,9 @@ func (export *exporter) writeVersions(ctx context.Context) error {
 			return err
 		}
 		for _, version := range page.Versions {
-			line := &exportLine{
-				Timestamp: version.Timestamp, DeletedTimestamp: version.DeletedTimestamp, OverwrittenTimestamp: version.OverwrittenTimestamp,
+			line := &rowfile.Line{
+				Timestamp: version.Timestamp, LoadedTimestamp: version.LoadedTimestamp,
+				DeletedTimestamp: version.DeletedTimestamp, OverwrittenTimestamp: version.OverwrittenTimestamp,
 			}
 			if err := export.writeRow(line, version.Key, version.Value); err != nil {
 				return err

@@ -45,7 +45,7 @@ func TestExportOfVersionsHasEverythingSinceTheHold(t *testing.T) {
 	earlier := runner.requireExit(exitSuccess, "export", "--prefix", "a/held/", "--versions", "--at", edit).stdout
 	require.True(t, strings.Contains(earlier, `"row_count":2`) && !strings.Contains(earlier, "deleted_timestamp"), earlier)
 	for _, content := range []string{exported, lines[1], lines[2]} {
-		refusal := runner.requireExit(exitInvalidInput, "import", writeTestFile(t, content), "--restore-purged")
+		refusal := runner.requireExit(exitInvalidInput, "import", writeTestFile(t, content), "--exported-at", "now")
 		require.Contains(t, refusal.stderr, "--versions")
 	}
 	unknown := writeTestFile(t, strings.Replace(exported, `"version":2`, `"version":3`, 1))

@@ -53,11 +53,11 @@ func (flag *timestampFlag) Set(text string) error {
 			return errors.New("expected Unix nanoseconds or a time such as 2027-01-31T12:00:00Z")
 		}
 		if nanoseconds = uint64(hlc.FromTime(parsed)); !hlc.Timestamp(nanoseconds).ToTime().Equal(parsed) {
-			return errors.New("expected a time between the years 2020 and 2261")
+			return errors.New("expected a time between the years 1971 and 2261")
 		}
 	}
-	if hlc.Timestamp(nanoseconds) < hlc.MinValidTimestamp {
-		return fmt.Errorf("timestamp %d is before 2020; the unit is Unix nanoseconds", nanoseconds)
+	if hlc.Timestamp(nanoseconds) < hlc.MinOrigin {
+		return fmt.Errorf("timestamp %d is before 1971; the unit is Unix nanoseconds", nanoseconds)
 	}
 	*flag = timestampFlag(nanoseconds)
 	return nil

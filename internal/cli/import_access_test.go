@@ -9,39 +9,64 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/cli/importer"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
 
 func TestImportContinuesAfterASealedSpan(t *testing.T) {
 	t.Parallel()
+	const rowCount = importer.FirstBatchRowCount + 1
 	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
-	runner.requireExit(exitSuccess, "put", "a/00000", "existing")
 	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "a/")
-	require.Equal(t, importCounts{ExistingCount: 1, ImportedCount: 1},
-		runJSON[importCounts](runner, "import", writeTestFile(t, makeImportLines("a/", 1)+makeImportLines("b/", 1))))
-	stderr := runner.requireExit(exitSealed, "import", writeTestFile(t, makeImportLines("a/", maxChunkRowCount+1)+makeImportLines("c/", 1))).stderr
-	require.Contains(t, stderr, "4,096 rows, the first with the key a/00001")
-	require.Len(t, runner.readRows("scan", "--prefix", "c/"), 1)
+	result := runner.runWithInput(makeImportLines("a/", rowCount)+makeImportLines("c/", 1), "import", "-", "--output", "json")
+	result.requireCounts(t, exitSealed, importCounts{Loaded: 1, Sealed: rowCount})
+	require.Contains(t, result.stderr, "4,097 rows, the first with the key a/00000")
+	require.Len(t, runner.readRows("scan", "--all"), 1)
 
 	// A later run must not skip the refused rows.
-	lines := makeImportLines("d/", maxChunkRowCount) + makeImportLines("a/", 2) + makeImportLines("e/", maxChunkRowCount) + "bad line"
-	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr,
-		"(the first 4,096 rows are done; in all, 8192 are imported, and seals have refused 1 row, the first with the key a/00001)")
-	lines = makeImportLines("a/", 2) + makeImportLines("f/", 3) + "bad line"
-	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr, "3 are imported, and seals have refused")
+	lines := makeImportLines("d/", rowCount) + makeImportLines("a/", 2) + makeImportLines("e/", 3) + "bad line"
+	stderr := runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr
+	require.Contains(t, stderr, "4100 rows are loaded, and seals have refused 2")
+	require.NotContains(t, stderr, "--skip-rows")
 }
 
-func TestTenantImportsAFileWithoutAHeader(t *testing.T) {
+func TestLoadsNeedTheirPermissions(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
 	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "read,write", "--prefix", "chat/")
+	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "read", "--prefix", "readable/")
+	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "write", "--prefix", "writable/")
+	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "range-delete", "--prefix", "chat/own/")
 	cluster.requireExit(exitSuccess, "role", "assign", "tenant", "app")
 	cluster.waitForRoles("assign", http.StatusOK)
-	path := writeTestFile(t, makeImportLines("chat/m/", maxChunkRowCount+1)+makeImportLines("chat/a/", 1))
-	cluster.runPurgeAndWait("--prefix", "chat/a/")
-	require.Contains(t, cluster.requireExit(exitInvalidInput, "import", path, "--user", "app").stderr, "a purge covers the key chat/a/00000")
-	require.EqualValues(t, 1, runJSON[importCounts](cluster.commandRunner, "import", path, "--user", "app", "--skip-purged").PurgedCount)
+	admin := cluster.commandRunner
+	tenant := commandRunner{t, append([]string{"--user", "app"}, admin.globalArguments...)}
+
+	path := writeTestFile(t, makeImportLines("chat/own/", 2)+makeImportLines("chat/a/", 1))
+	admin.runPurgeAndWait("--prefix", "chat/a/", "--name", "by-admin")
+	require.Contains(t, tenant.requireExit(exitInvalidInput, "import", path).stderr, "chat/a/00000")
+	require.EqualValues(t, 1, runJSON[importCounts](tenant, "import", path, "--skip-purged").Purged)
+	for _, prefix := range []string{"other/", "readable/", "writable/"} {
+		tenant.requireExit(exitPermissionDenied, "import", writeTestFile(t, makeImportLines(prefix, 1)))
+		admin.requireRows(prefix)
+	}
+
+	tenant.requireExit(exitPermissionDenied, "purge", "undo", "by-admin", "--yes")
+	tenant.requireExit(exitPermissionDenied, "import", path, "--undo", "by-admin")
+	require.Equal(t, "committed", runJSON[purgeRecord](admin, "purge", "status", "by-admin").State)
+	require.NotContains(t, admin.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
+	own := tenant.runPurgeAndWait("--prefix", "chat/own/")
+	require.Equal(t, importCounts{Loaded: 2}, runJSON[importCounts](tenant, "purge", "undo", own.PurgeID, "--yes"))
+
+	tenant.requireExit(exitSuccess, "import-job", "create", "--prefix", "chat/", "--name", "short")
+	tenant.requireExit(exitPermissionDenied, "import-job", "create", "--prefix", "chat/", "--name", "long", "--expires", "2d")
+	tenant.requireExit(exitPermissionDenied, "import-job", "create", "--prefix", "other/", "--name", "foreign")
+	admin.requireExit(exitSuccess, "import-job", "create", "--prefix", "other/", "--name", "hidden", "--expires", "30d")
+	admin.requireExit(exitInvalidInput, "import-job", "create", "--prefix", "other/", "--name", "too-long", "--expires", "31d")
+	require.Len(t, runJSON[struct{ Jobs []jobRecord }](tenant, "import-job", "list").Jobs, 1)
+	tenant.requireExit(exitPermissionDenied, "import-job", "end", "hidden")
+	tenant.requireExit(exitSuccess, "import-job", "end", "short")
 }
 
 func TestExportAndImportOutlastTheirEndpoint(t *testing.T) {

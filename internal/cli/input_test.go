@@ -53,7 +53,7 @@ func TestBadCommandLinesAreRefusedBeforeConnecting(t *testing.T) {
 		"export --prefix t/café":                       `as in "t/café/"`,
 		"role grant chat read --prefix t/12":           "ends in a letter or digit",
 		"delete-range --prefix a b":                    "unknown command",
-		"delete-range --all --cutoff 0":                "before 2020",
+		"delete-range --all --cutoff 0":                "before 1971",
 		"delete-range --all --cutoff=":                 "expected Unix nanoseconds",
 		"scan --all --written-before 90":               "unknown flag",
 		"delete-range --written-before 9":              "expected a duration with a unit",

@@ -1,11 +1,6 @@
 package cli
 
 import (
-	"fmt"
-	"strconv"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -32,27 +27,6 @@ func parseTuple(text string) ([]byte, error) {
 	key, err := tuple.ParseKey(text)
 	if err != nil {
 		return nil, newInputError("--tuple %q: %w", text, err)
-	}
-	return key, nil
-}
-
-// encodeJSONTuple encodes a JSON array of strings and integers.
-func encodeJSONTuple(array jsontext.Value) (key []byte, err error) {
-	var elements []jsontext.Value
-	if json.Unmarshal(array, &elements) != nil || len(elements) == 0 {
-		return nil, fmt.Errorf("tuple is %.64s, expected a non-empty array", array)
-	}
-	for index, element := range elements {
-		var text string
-		if element.Kind() == '"' && json.Unmarshal(element, &text) == nil {
-			key = tuple.AppendString(key, text)
-		} else if signed, err := strconv.ParseInt(string(element), 10, 64); err == nil {
-			key = tuple.AppendInt(key, signed)
-		} else if unsigned, err := strconv.ParseUint(string(element), 10, 64); err == nil {
-			key = tuple.AppendUint(key, unsigned)
-		} else {
-			return nil, fmt.Errorf("tuple element %d is %.64s, expected a string or a 64-bit integer", index+1, element)
-		}
 	}
 	return key, nil
 }

@@ -29,9 +29,9 @@ const (
 func init() { registerCommand(groupData, newPurgeCommand) }
 
 func newPurgeCommand(app *app) *cobra.Command {
-	command := &cobra.Command{Use: "purge", Short: "Show the receipts of purges, and follow their erasure"}
+	command := &cobra.Command{Use: "purge", Short: "Show the receipts of purges, follow their erasure, or undo them"}
 	command.AddCommand(newPurgeListCommand(app), newPurgeStatusCommand(app), newPurgeWaitCommand(app),
-		newPurgeSettingsCommand(app), newPurgeReleaseCommand(app))
+		newPurgeUndoCommand(app), newPurgeSettingsCommand(app), newPurgeReleaseCommand(app))
 	return command
 }
 
@@ -241,11 +241,7 @@ func newPurgeStatusCommand(app *app) *cobra.Command {
 		Short: "Show a purge's receipt, and what delays its erasure",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			purges, err := app.connectPurges()
-			if err != nil {
-				return err
-			}
-			purge, err := callFleet(command.Context(), app, purges.GetPurge, makePurgeRequest(arguments[0]))
+			purge, err := app.fetchPurge(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}
@@ -283,6 +279,8 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 			printRow(writer, "State:", "erased from every disk by "+formatTime(record.ErasedTimestamp))
 		case purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP:
 			printRow(writer, "State:", "given up")
+		case purge.State == pb.PurgeState_PURGE_STATE_UNDONE:
+			printRow(writer, "State:", "undone; its rows may have been loaded again")
 		case client.NewTimestamp(time.Now()) > client.Timestamp(record.ErasureDeadline):
 			printRow(writer, "State:", "committed; erasure is overdue since "+formatTime(record.ErasureDeadline))
 		default:
@@ -302,9 +300,9 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 	return readErr
 }
 
-// findNewerRow returns a row of the purge's spans or keys, or nil. By the rule, any such row is above the cutoff.
+// findNewerRow returns a row of the purge's spans or keys, or nil. Such a row was written after the cutoff, or loaded as of a later time.
 func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row, error) {
-	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP || purge.State == pb.PurgeState_PURGE_STATE_UNDONE {
 		return nil, errors.New("the spans may also hold older rows")
 	}
 	cluster, err := app.dialClient(ctx)
@@ -384,6 +382,9 @@ func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest)
 		isOutage := getExitCode(err) == exitUnavailable && app.clusterID.Load() != 0
 		if purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED || err != nil && (ctx.Err() == nil && !isOutage || ctx.Err() != nil && printed == "") {
 			return purge, err
+		}
+		if purge.GetState() == pb.PurgeState_PURGE_STATE_UNDONE {
+			return nil, newExitError(exitCheckFailed, "purge %s was undone, and will not be reported erased", purge.Id)
 		}
 		var messages []string
 		for _, delay := range purge.GetDelays() {

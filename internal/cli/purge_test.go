@@ -166,7 +166,7 @@ func TestUsersSeeOnlyThePurgesOfTheirSpans(t *testing.T) {
 	require.Equal(t, []string{own.PurgeID, wide.PurgeID}, user.listPurgeIDs("--prefix", "chat/"))
 	require.NotContains(t, user.requireExit(exitSuccess, "purge", "list", "--prefix", "chat/", "--output", "json").stdout, "secret")
 	require.NotContains(t, user.requireExit(exitPermissionDenied, "purge", "status", wide.PurgeID).stderr, "secret")
-	require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](user, "import", writeTestFile(t, export.stdout)))
+	require.Equal(t, importCounts{Purged: 1}, runJSON[importCounts](user, "import", writeTestFile(t, export.stdout)))
 	user.requireExit(exitPermissionDenied, "purge", "list")
 	user.requireExit(exitPermissionDenied, "purge", "settings")
 	cluster.requireExit(exitSuccess, "purge", "list", "--user", "scraper")

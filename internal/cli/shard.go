@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/tuple"
@@ -225,7 +226,7 @@ func (app *app) readSplitKeys(path string, flags keyFlags) (keys [][]byte, err e
 	if err != nil {
 		return nil, err
 	}
-	err = readLines(input, func(line []byte) error {
+	err = rowfile.ReadLines(input, func(line []byte) error {
 		if len(keys) == maxPreSplitShardCount {
 			return fmt.Errorf("more than %d keys", maxPreSplitShardCount)
 		}

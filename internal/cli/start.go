@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/server"
@@ -71,7 +72,7 @@ func (flags *splitFlags) getKeys(app *app) (keys [][]byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		err = readLines(input, func(line []byte) error {
+		err = rowfile.ReadLines(input, func(line []byte) error {
 			key, err := hex.AppendDecode(nil, bytes.TrimSpace(line))
 			keys = append(keys, key)
 			return err

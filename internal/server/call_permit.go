@@ -29,11 +29,15 @@ func (server *Server) findPermitScope(ctx context.Context, request any) (permitS
 	switch request := request.(type) {
 	case *pb.CheckPurgeRequest:
 		spans, isNamedPurge = request.Spans, request.Purge.GetName() != ""
+	case *pb.LoadRequest:
+		if rows := request.Rows; len(rows) > 0 {
+			spans = []*pb.Span{{Start: rows[0].GetKey(), End: keyspan.GetSuccessor(rows[len(rows)-1].GetKey())}}
+		}
 	case *pb.GetFenceRequest:
 		spans = request.SealSpans
 	case *pb.ScanVersionsRequest: // A page lies within one shard.
 		spans = []*pb.Span{pb.NewSpan(keyspan.FromKey(request.Span.GetStart()))}
-	case *pb.ListSealsRequest, *pb.SealRequest, *pb.CreateHoldRequest:
+	case *pb.ListSealsRequest, *pb.SealRequest, *pb.CreateHoldRequest, *pb.CreateLoadJobRequest:
 		spans = []*pb.Span{request.(interface{ GetSpan() *pb.Span }).GetSpan()}
 	}
 	if len(spans) == 0 {

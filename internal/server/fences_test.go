@@ -32,6 +32,8 @@ func listOppositeChanges() [][2]changeCall {
 	span := pb.NewSpan(keyspan.FromPrefix([]byte("tenant/")))
 	createHold := changeCall{pb.Purges_CreateHold_FullMethodName, &pb.CreateHoldRequest{Name: "case", Span: span}}
 	releaseHold := changeCall{pb.Purges_ReleaseHold_FullMethodName, &pb.ReleaseHoldRequest{Name: "case"}}
+	createJob := changeCall{pb.Loads_CreateLoadJob_FullMethodName, &pb.CreateLoadJobRequest{Name: "job", Span: span}}
+	endJob := changeCall{pb.Loads_EndLoadJob_FullMethodName, &pb.EndLoadJobRequest{Name: "job"}}
 	createSeal := changeCall{pb.Purges_CreateSeal_FullMethodName, &pb.SealRequest{Span: span}}
 	removeSeal := changeCall{pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: span}}
 	changeSettings := func(request *pb.ChangePurgeSettingsRequest) changeCall {
@@ -56,6 +58,9 @@ func listOppositeChanges() [][2]changeCall {
 		{releaseHold, createHold},
 		{createHold, releaseHold},
 		{createHold, releaseHold}, // The hold does not exist.
+		{endJob, createJob},
+		{createJob, endJob},
+		{createJob, endJob}, // The job does not exist.
 		{removeSeal, createSeal},
 		{createSeal, removeSeal},
 		{{pb.KeyValue_Write_FullMethodName, &pb.WriteRequest{RangeDeletes: []*pb.Span{span}, Purge: &pb.PurgeOptions{Seal: true}}}, removeSeal},
@@ -73,8 +78,10 @@ func listOppositeChanges() [][2]changeCall {
 
 func TestEveryChangingMethodHasAFence(t *testing.T) {
 	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|WaitFor|Probe)`)
-	// No later call reverses these. The writes of a stream are those of Write.
-	irreversible := []string{"Stream", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "FinishRecovery", "Join", "CreateCluster"}
+	// No later call reverses these. The writes of a stream are those of Write. A load is ordered by its as-of time.
+	irreversible := []string{
+		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "FinishRecovery", "Join", "CreateCluster",
+	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {
 			service := file.Services().Get(serviceIndex)
@@ -144,7 +151,7 @@ func TestDelayedChangeNeverUndoesALaterOne(t *testing.T) {
 	for _, pair := range listOppositeChanges() {
 		delayed, later := addFence(pair[0]), addFence(pair[1])
 		if err := sendCall(later); err != nil {
-			require.ErrorContains(t, err, "no hold has the name", "%v", later)
+			require.Regexp(t, "no (hold|job) has the name", err.Error(), "%v", later)
 		}
 		assert.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, pb.GetErrorCode(sendCall(delayed)), "%v", delayed)
 	}

@@ -62,7 +62,9 @@ func (server *Server) registerServices() {
 	pb.RegisterKeyValueServer(server.grpcServer, &keyValueService{server: server})
 	pb.RegisterAdminServer(server.grpcServer, &adminService{server: server})
 	pb.RegisterFleetServer(server.grpcServer, &fleetService{server: server, directory: server.node.Directory})
-	pb.RegisterPurgesServer(server.grpcServer, &purgeService{server: server, catalog: server.newPurgeCatalog()})
+	purges := &purgeService{server: server, catalog: server.newPurgeCatalog()}
+	pb.RegisterPurgesServer(server.grpcServer, purges)
+	pb.RegisterLoadsServer(server.grpcServer, &loadService{server: server, purges: purges})
 	pb.RegisterRolesServer(server.grpcServer, &roleService{server: server})
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{server: server})
 }

@@ -29,6 +29,8 @@ const (
 	admittedPerRequest = 0
 	// pageCallCount is for calls that build megabytes. directoryCallCount is for those that mostly wait for the directory.
 	pageCallCount, directoryCallCount, cheapCallCount = 4, 16, 64
+	// chunkCallCount keeps a shard busy with the chunks of one import.
+	chunkCallCount = 8
 
 	isRead, isChange = true, false
 )
@@ -63,6 +65,12 @@ var methodGuards = map[string]methodGuard{
 	pb.Purges_RemoveSeal_FullMethodName:     {security.LevelUser, largeRequest, cheapCallCount, isChange},
 	pb.Purges_GetSettings_FullMethodName:    {security.LevelMonitor, smallRequest, cheapCallCount, isRead},
 	pb.Purges_ChangeSettings_FullMethodName: {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
+
+	pb.Loads_LoadRows_FullMethodName:        {security.LevelUser, largeRequest, chunkCallCount, isChange},
+	pb.Loads_MarkPurgeUndone_FullMethodName: {security.LevelUser, smallRequest, directoryCallCount, isChange},
+	pb.Loads_CreateLoadJob_FullMethodName:   {security.LevelUser, smallRequest, directoryCallCount, isChange},
+	pb.Loads_ListLoadJobs_FullMethodName:    {security.LevelUser, smallRequest, directoryCallCount, isRead},
+	pb.Loads_EndLoadJob_FullMethodName:      {security.LevelUser, smallRequest, directoryCallCount, isChange},
 
 	pb.Admin_GetNodeStatus_FullMethodName:    {security.LevelMonitor, smallRequest, directoryCallCount, isRead},
 	pb.Admin_GetClusterStatus_FullMethodName: {security.LevelMonitor, smallRequest, directoryCallCount, isRead},

@@ -20,12 +20,13 @@ from tidemark._errors import (
     UnavailableError,
 )
 from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
-from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, Purge
+from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, PURGE_STATE_UNDONE, Purge
 
 __all__ = [
     "PURGE_STATE_COMMITTED",
     "PURGE_STATE_ERASED",
     "PURGE_STATE_GIVEN_UP",
+    "PURGE_STATE_UNDONE",
     "Batch",
     "BelowGCThresholdError",
     "Client",

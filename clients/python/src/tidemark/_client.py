@@ -329,6 +329,8 @@ class Client:
                     return purge
                 if purge.state == purges_pb2.PURGE_STATE_GIVEN_UP:
                     raise PreconditionFailedError(f"a recovery may have given up purge {purge_id}; repeat it")
+                if purge.state == purges_pb2.PURGE_STATE_UNDONE:
+                    raise PreconditionFailedError(f"purge {purge_id} was undone")
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 

@@ -1,4 +1,4 @@
-package cli
+package rowfile
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ func TestUnpairedSurrogateIsRefused(t *testing.T) {
 		content, err := binary.Append(nil, order, []uint16{0xfeff, 0xd83d, 0xde00, '\n', 'a', 0xd83d, 'b', '\n'})
 		require.NoError(t, err)
 		var lines []string
-		err = readLines(bytes.NewReader(content), func(line []byte) error {
+		err = ReadLines(bytes.NewReader(content), func(line []byte) error {
 			lines = append(lines, string(line))
 			return nil
 		})
@@ -24,13 +24,13 @@ func TestUnpairedSurrogateIsRefused(t *testing.T) {
 
 func TestLineWithBothFormsOfAValueLosesNeither(t *testing.T) {
 	for _, valid := range []struct{ text, exactHex, expected string }{
-		{"hello", "", "hello"}, {"", "c328", "\xc3("}, {quoteBinary([]byte("\xc3(")), "c328", "\xc3("}, {"a", "61", "a"}, {"", "", ""},
+		{"hello", "", "hello"}, {"", "c328", "\xc3("}, {`"\xc3("`, "c328", "\xc3("}, {"a", "61", "a"}, {"", "", ""},
 	} {
-		data, err := new(app).decodeData("value", &valid.text, &valid.exactHex)
+		data, err := DecodeData("value", &valid.text, &valid.exactHex, false)
 		require.NoError(t, err)
 		require.Equal(t, valid.expected, string(data))
 	}
 	edited, stale := "edited", "c328"
-	_, err := new(app).decodeData("value", &edited, &stale)
+	_, err := DecodeData("value", &edited, &stale, false)
 	require.ErrorContains(t, err, `"value" and "value_hex" differ`)
 }

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	// A chunk is small enough not to delay the other writes of its shard.
+	maxChunkRowCount = 2048
+	maxChunkBytes    = 512 << 10
+	// chunksPerNode is the number of chunks that one call of Load has in flight to a node.
+	chunksPerNode = 4
+)
+
+// LoadOptions orders the rows of a load against the cluster's writes and deletions.
+type LoadOptions struct {
+	// AsOf is required. The rows already reflect every deletion at or before it, and every later one applies to them.
+	AsOf Timestamp
+	// DefaultOrigin is the origin of the rows without a Timestamp. Zero means AsOf.
+	DefaultOrigin Timestamp
+	// FillsAbsentKeys is for rows of unknown age, with the start of the load as AsOf. No present key is replaced,
+	// and the load fails if an earlier deletion may cover the row of an absent key.
+	FillsAbsentKeys bool
+	// OmitsCoveredRows makes FillsAbsentKeys leave out a row that a known deletion covers, instead of failing.
+	OmitsCoveredRows bool
+	// AllowsLostDeletes ignores the point deletes that a shard may have forgotten, instead of failing.
+	AllowsLostDeletes bool
+	// UndonePurgeIDs are purges that remove none of the rows. MarkPurgeUndone must have marked each.
+	UndonePurgeIDs []string
+}
+
+// LoadResult describes a successful Load.
+type LoadResult struct {
+	// Results has the outcome of each row, in the order of the call.
+	Results []pb.LoadResult
+	// LoweredCount counts the rows whose origin was above LoadOptions.AsOf, and was lowered to it.
+	LoweredCount int
+	// Reads at or above Timestamp reflect all rows.
+	Timestamp Timestamp
+}
+
+// loadChunk is one request of a load. rowIndexes are the positions of its rows in the call.
+type loadChunk struct {
+	rows       []*pb.Row
+	rowIndexes []int
+	byteCount  int
+	response   *pb.LoadResponse
+}
+
+// Load stores rows with their Timestamp as origin: reads return it, and cutoffs compare with it. Of a key's rows that no deletion
+// removes, the highest origin wins. A tie keeps the stored row, or else the first of rows.
+//
+// rows may have any number, order and shards, which are loaded in parallel. Load is idempotent and not atomic: after an error,
+// some rows may be loaded. Options.Timeout applies to each chunk. The error is ErrBelowGCThreshold if a shard may have forgotten
+// point deletes after AsOf, and ErrPreconditionFailed if such receipts have expired or FillsAbsentKeys has met a deletion.
+func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions) (LoadResult, error) {
+	template := &pb.LoadRequest{
+		AsOf: uint64(options.AsOf), DefaultOrigin: uint64(options.DefaultOrigin), FillsAbsentKeys: options.FillsAbsentKeys,
+		OmitsCoveredRows: options.OmitsCoveredRows, AllowLostDeletes: options.AllowsLostDeletes, UndonePurgeIds: options.UndonePurgeIDs,
+	}
+	result := LoadResult{Results: slices.Repeat([]pb.LoadResult{pb.LoadResult_LOAD_RESULT_SUPERSEDED}, len(rows))}
+	messages := make([]pb.Row, len(rows))
+	for index, row := range rows {
+		message := &messages[index]
+		message.Key, message.Value, message.Timestamp = row.Key, row.Value, uint64(row.Timestamp)
+		if _, isLowered := template.GetOrigin(message); isLowered {
+			result.LoweredCount++
+		}
+	}
+	if len(rows) > chunksPerNode*maxChunkRowCount {
+		_, _ = client.GetRoutes(ctx) // No chunk reports an old route, which only makes a node forward it.
+	}
+	chunksByLeader := client.divideRows(messages, sortDistinctRows(messages, template))
+	err := client.sendChunks(ctx, chunksByLeader, template)
+	if err != nil {
+		return LoadResult{}, err
+	}
+	for _, chunks := range chunksByLeader {
+		for _, chunk := range chunks {
+			result.Timestamp = max(result.Timestamp, Timestamp(chunk.response.Timestamp))
+			for position, rowIndex := range chunk.rowIndexes {
+				result.Results[rowIndex] = chunk.response.Results[position]
+			}
+		}
+	}
+	client.received.observeTimestamp(uint64(result.Timestamp), NewTimestamp(time.Now()))
+	return result, nil
+}
+
+// sortDistinctRows returns the index of each key's winning row, in key order.
+func sortDistinctRows(rows []pb.Row, template *pb.LoadRequest) []int {
+	indexes := make([]int, len(rows))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(left, right int) int {
+		if order := bytes.Compare(rows[left].Key, rows[right].Key); order != 0 {
+			return order
+		}
+		leftOrigin, _ := template.GetOrigin(&rows[left])
+		rightOrigin, _ := template.GetOrigin(&rows[right])
+		return cmp.Or(cmp.Compare(rightOrigin, leftOrigin), cmp.Compare(left, right))
+	})
+	return slices.CompactFunc(indexes, func(left, right int) bool { return bytes.Equal(rows[left].Key, rows[right].Key) })
+}
+
+// divideRows groups the rows at sortedIndexes by the leader of their shard, which is zero if it is unknown.
+func (client *Client) divideRows(rows []pb.Row, sortedIndexes []int) map[identity.NodeID][]*loadChunk {
+	chunksByLeader := map[identity.NodeID][]*loadChunk{}
+	var leader identity.NodeID
+	var shardSpan *keyspan.Span
+	for _, index := range sortedIndexes {
+		row := &rows[index]
+		if shardSpan == nil || !shardSpan.EndsAfter(row.Key) {
+			shardSpan, leader = client.findLeader(row.Key)
+		}
+		chunks := chunksByLeader[leader]
+		if len(chunks) == 0 || len(chunks[len(chunks)-1].rows) == maxChunkRowCount || chunks[len(chunks)-1].byteCount >= maxChunkBytes {
+			chunks = append(chunks, new(loadChunk))
+			chunksByLeader[leader] = chunks
+		}
+		chunk := chunks[len(chunks)-1]
+		chunk.rows, chunk.rowIndexes = append(chunk.rows, row), append(chunk.rowIndexes, index)
+		chunk.byteCount += len(row.Key) + len(row.Value)
+	}
+	return chunksByLeader
+}
+
+func (client *Client) findLeader(key []byte) (shardSpan *keyspan.Span, leader identity.NodeID) {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	segment := client.routes.FindSegment(key)
+	return &segment.Span, identity.NodeID(segment.Route.GetLeaderNodeId())
+}
+
+// sendChunks sets the response of every chunk, or returns the first error. It sends none unless all are valid.
+func (client *Client) sendChunks(ctx context.Context, chunksByLeader map[identity.NodeID][]*loadChunk, template *pb.LoadRequest) error {
+	queues := map[identity.NodeID]chan *loadChunk{}
+	for leader, chunks := range chunksByLeader {
+		queues[leader] = make(chan *loadChunk, len(chunks))
+		for _, chunk := range chunks {
+			if failure := template.CopyWithRows(chunk.rows).Validate(); failure != nil {
+				return convertError(failure, nil)
+			}
+			queues[leader] <- chunk
+		}
+		close(queues[leader])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for leader, queue := range queues {
+		for range min(len(queue), chunksPerNode) {
+			group.Go(func() (err error) {
+				for chunk := range queue {
+					chunk.response, err = client.sendChunk(ctx, leader, template.CopyWithRows(chunk.rows))
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (client *Client) sendChunk(ctx context.Context, leader identity.NodeID, request *pb.LoadRequest) (*pb.LoadResponse, error) {
+	addresses := client.listRouteAddresses()
+	client.routeMutex.RLock()
+	preferred := client.connections[leader]
+	client.routeMutex.RUnlock()
+	if preferred != nil {
+		others := slices.DeleteFunc(addresses, func(address string) bool { return address == preferred.address })
+		addresses = slices.Insert(others, 0, preferred.address)
+	}
+	response, err := callService(ctx, client, addresses, pb.NewLoadsClient, pb.LoadsClient.LoadRows, request)
+	if err == nil && len(response.GetResults()) != len(request.Rows) {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the response has %d results, expected %d",
+			len(response.GetResults()), len(request.Rows))
+	}
+	return response, err
+}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// LoadJobOptions configures CreateLoadJob.
+type LoadJobOptions struct {
+	// AsOf is zero for the present: at or above every acknowledged write in the span, and below every later one.
+	AsOf Timestamp
+	// Duration is how long the job lasts from now: 1 second to 30 days. Zero means 24 hours.
+	Duration time.Duration
+}
+
+// CreateLoadJob makes the shards of span keep the keys of their point deletes after the job's AsOf, so that loads as of
+// that time can outlast the history. Repeating the call renews the job, and keeps its AsOf.
+func (client *Client) CreateLoadJob(ctx context.Context, name string, span Span, options LoadJobOptions) (*pb.LoadJob, error) {
+	if options.Duration != 0 && (options.Duration < time.Second || options.Duration > pb.MaxLoadJobDuration) {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the job's duration is %s, expected 1s to 30 days", options.Duration)
+	}
+	return callLoads(ctx, client, pb.LoadsClient.CreateLoadJob, &pb.CreateLoadJobRequest{
+		Name: name, Span: span.toProto(), AsOf: uint64(options.AsOf), DurationSeconds: uint32(options.Duration / time.Second),
+	})
+}
+
+// ListLoadJobs returns the jobs whose spans the caller may access, by name.
+func (client *Client) ListLoadJobs(ctx context.Context) ([]*pb.LoadJob, error) {
+	response, err := callLoads(ctx, client, pb.LoadsClient.ListLoadJobs, &pb.ListLoadJobsRequest{})
+	return response.GetJobs(), err
+}
+
+// EndLoadJob ends a job and returns it, or nil if none has that name.
+func (client *Client) EndLoadJob(ctx context.Context, name string) (*pb.LoadJob, error) {
+	return callLoads(ctx, client, pb.LoadsClient.EndLoadJob, &pb.EndLoadJobRequest{Name: name})
+}
+
+// MarkPurgeUndone gives a receipt the final state undone, which lets loads exempt the purge. It loads no row.
+// It returns purgeID, and the IDs of the undone purges that overlap it and did not commit before it.
+func (client *Client) MarkPurgeUndone(ctx context.Context, purgeID string) (undonePurgeIDs []string, _ error) {
+	response, err := callLoads(ctx, client, pb.LoadsClient.MarkPurgeUndone, &pb.MarkPurgeUndoneRequest{PurgeId: purgeID})
+	if response == nil && err == nil {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "no receipt has the ID %q", purgeID)
+	}
+	return response.GetUndonePurgeIds(), err
+}
+
+// callLoads is callService for the service Loads.
+func callLoads[Request proto.Message, Response any](ctx context.Context, client *Client,
+	method serviceMethod[pb.LoadsClient, Request, Response], request Request,
+) (*Response, error) {
+	return callService(ctx, client, client.listRouteAddresses(), pb.NewLoadsClient, method, request)
+}

@@ -1,0 +1,152 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// Now stands for the start of the import in Options.
+const Now = hlc.MaxTimestamp
+
+const maxConcurrentFileCount = 8
+
+// Importer runs one command against a cluster.
+type Importer struct {
+	Cluster *client.Client
+	// Routes is a recent response with a checked clock.
+	Routes *pb.GetRoutesResponse
+	// BytesPerSecond limits the keys and values that are sent. Zero means no limit.
+	BytesPerSecond int64
+	// OnProgress is called after each batch, by one goroutine at a time.
+	OnProgress func(Progress)
+	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
+	PrintNotice func(format string, arguments ...any)
+}
+
+// Options are the flags of import. A zero value means that the flag is not given.
+type Options struct {
+	JobName                   string
+	ExportedAt, DefaultOrigin client.Timestamp
+	// UndonePurgeIDs are marked undone before the first row is loaded.
+	UndonePurgeIDs                             []string
+	AllowsLostDeletes, OmitsCoveredRows, IsHex bool
+	// SkipCount is the number of leading rows to ignore. It needs a single file.
+	SkipCount uint64
+}
+
+// File is one input. Its name appears in messages.
+type File struct {
+	Name   string
+	Source io.Reader
+}
+
+// fileLoad is a file whose first line has been read.
+type fileLoad struct {
+	name    string
+	reader  *rowfile.Reader
+	options client.LoadOptions
+	// span is the exported span, or all keys.
+	span keyspan.Span
+}
+
+// ImportFiles loads files concurrently. It changes nothing unless the first line of each is valid.
+// The result is meaningful with an error too.
+func (importer *Importer) ImportFiles(ctx context.Context, files []File, options Options) (Progress, error) {
+	timeline, err := importer.resolveTimes(ctx, options)
+	if err != nil {
+		return Progress{}, err
+	}
+	loads, spans, asOf := make([]*fileLoad, len(files)), make([]keyspan.Span, len(files)), hlc.MaxTimestamp
+	for index, file := range files {
+		loads[index], err = timeline.openFile(ctx, file, options)
+		if err != nil {
+			return Progress{}, fmt.Errorf("%s: %w", file.Name, err)
+		}
+		spans[index], asOf = loads[index].span, min(asOf, loads[index].options.AsOf)
+	}
+	for _, purgeID := range options.UndonePurgeIDs {
+		_, err = importer.Cluster.MarkPurgeUndone(ctx, purgeID)
+		if err != nil {
+			return Progress{}, fmt.Errorf("mark purge %s undone: %w", purgeID, err)
+		}
+	}
+	if timeline.job == nil {
+		defer importer.startTemporaryJobs(ctx, spans, asOf)()
+	}
+	shared := newLoader(importer.Cluster.Load, min(len(files), maxConcurrentFileCount), importer.BytesPerSecond, importer.OnProgress)
+	shared.progress.DoneCount = options.SkipCount
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentFileCount)
+	for _, load := range loads {
+		group.Go(func() error {
+			err := shared.loadStream(ctx, importer.readRows(load, timeline.job, options.SkipCount), load.options)
+			if err != nil {
+				return fmt.Errorf("%s: %w", load.name, load.addRemedy(err))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return shared.progress, err
+}
+
+// readRows yields the rows of load after the first skipCount. An error is yielded last. job may be nil.
+func (importer *Importer) readRows(load *fileLoad, job *pb.LoadJob, skipCount uint64) iter.Seq2[client.Row, error] {
+	reader, jobSpan := load.reader, job.GetSpan().GetKeySpan()
+	return func(yield func(client.Row, error) bool) {
+		row, hasRow, err := reader.ReadRow()
+		for ; hasRow && jobSpan.ContainsKey(row.Key); row, hasRow, err = reader.ReadRow() {
+			if reader.RowCount > skipCount && !yield(row, nil) {
+				return
+			}
+		}
+		switch {
+		case hasRow:
+			err = reader.AddLineNumber(fmt.Errorf("the key %.80q is outside the span %s of job %q", row.Key, jobSpan, job.Name))
+		case err == nil && reader.RowCount < skipCount:
+			err = fmt.Errorf("--skip-rows is %d, but the file's row count is %d", skipCount, reader.RowCount)
+		case err == nil && reader.Footer != nil && reader.Footer.RowCount != reader.RowCount:
+			importer.PrintNotice("%s has %d rows, but was exported with %d.", load.name, reader.RowCount, reader.Footer.RowCount)
+		}
+		if err != nil {
+			yield(client.Row{}, convertReadError(err))
+		}
+	}
+}
+
+// convertReadError makes err an input error, unless an interrupt has caused it.
+func convertReadError(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return err
+	}
+	return newInputError("%v", err)
+}
+
+// addRemedy names the flags that resolve a load's refusal for missing history or an unknown order.
+func (load *fileLoad) addRemedy(err error) error {
+	lacksDeletes, isUnordered := errors.Is(err, client.ErrBelowGCThreshold), errors.Is(err, client.ErrPreconditionFailed)
+	switch header := load.reader.Header; {
+	case !lacksDeletes && !isUnordered:
+		return err
+	case load.options.FillsAbsentKeys && header != nil:
+		return newInputError("%v; the export does not name this cluster, so only clocks can order the two; if they agreed, pass --exported-at %d",
+			err, header.ReadTimestamp)
+	case load.options.FillsAbsentKeys:
+		return newInputError("%v; the file does not say whether it is older than that deletion; "+
+			"pass --exported-at with the time at which it was made, or --exported-at now if its rows are current", err)
+	case lacksDeletes:
+		return newInputError("%v; pass --allow-lost-deletes to load the rows that such deletes may have removed", err)
+	}
+	return newInputError("%v; pass a later --exported-at if the file reflects the purges of those receipts", err)
+}

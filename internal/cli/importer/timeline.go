@@ -1,0 +1,139 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// timeline gives each file of an import its as-of time.
+type timeline struct {
+	*Importer
+	// job is nil without --job.
+	job *pb.LoadJob
+	// exportedAt and defaultOrigin are those of Options, with Now resolved.
+	exportedAt, defaultOrigin client.Timestamp
+	// startTimestamp is zero until something needs it.
+	startTimestamp client.Timestamp
+}
+
+// resolveTimes runs before any input is read, so Now precedes whatever a pipe's writer sends later.
+func (importer *Importer) resolveTimes(ctx context.Context, options Options) (_ *timeline, err error) {
+	resolved := &timeline{Importer: importer, exportedAt: options.ExportedAt, defaultOrigin: options.DefaultOrigin}
+	// A future time would exempt every purge until then. One second allows for this machine's clock.
+	clockTimestamp := client.Timestamp(importer.Routes.ClockTimestamp)
+	if options.ExportedAt != Now && options.ExportedAt > clockTimestamp.Add(time.Second) {
+		return nil, newInputError("--exported-at is %s, expected at most the cluster's time of %s",
+			options.ExportedAt.ToTime().Format(time.RFC3339), clockTimestamp.ToTime().Format(time.RFC3339))
+	}
+	if options.ExportedAt > clockTimestamp || options.DefaultOrigin == Now {
+		startTimestamp, err := resolved.getStartTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if options.ExportedAt > clockTimestamp {
+			resolved.exportedAt = min(options.ExportedAt, startTimestamp)
+		}
+		if options.DefaultOrigin == Now {
+			resolved.defaultOrigin = startTimestamp
+		}
+	}
+	if options.JobName != "" {
+		resolved.job, err = importer.findJob(ctx, options.JobName)
+	}
+	return resolved, err
+}
+
+func (importer *Importer) findJob(ctx context.Context, name string) (*pb.LoadJob, error) {
+	jobs, err := importer.Cluster.ListLoadJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(jobs, func(job *pb.LoadJob) bool { return job.Name == name })
+	if index < 0 {
+		return nil, newInputError("no job has the name %.200q; see 'tidemark import-job list'. A new job would have a later as-of time, "+
+			"so load the files of an expired one with --exported-at", name)
+	}
+	return jobs[index], nil
+}
+
+// listVisibleSpans returns the keys that the user has routes for, which include all that it may write.
+func (importer *Importer) listVisibleSpans() (spans []keyspan.Span) {
+	for _, route := range importer.Routes.Routes {
+		spans = append(spans, route.Shard.GetKeySpan())
+	}
+	return keyspan.Merge(spans)
+}
+
+func convertSpan(span keyspan.Span) client.Span {
+	return client.Span{Start: span.Start, End: span.End, UnboundedStart: len(span.Start) == 0, UnboundedEnd: span.IsUnbounded()}
+}
+
+// getStartTimestamp returns a cutoff: at or above every acknowledged write, and below every later one. A user
+// who may not fix one for all of its routes gets the cluster's time.
+func (timeline *timeline) getStartTimestamp(ctx context.Context) (_ client.Timestamp, err error) {
+	if timeline.startTimestamp != 0 {
+		return timeline.startTimestamp, nil
+	}
+	var spans []client.Span
+	for _, span := range timeline.listVisibleSpans() {
+		spans = append(spans, convertSpan(span))
+	}
+	if len(spans) > 0 {
+		timeline.startTimestamp, err = timeline.Cluster.GetTimestamp(ctx, spans...)
+	}
+	switch {
+	case len(spans) == 0, errors.Is(err, client.ErrPermissionDenied):
+		timeline.startTimestamp, err = client.Timestamp(timeline.Routes.ClockTimestamp), nil
+	case errors.Is(err, client.ErrCutoffTimeout):
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "a shard had no quorum within --timeout, so the as-of time is not fixed")
+	}
+	return timeline.startTimestamp, err
+}
+
+// openFile reads the first line of file, and decides how its rows are ordered against deletions.
+func (timeline *timeline) openFile(ctx context.Context, file File, options Options) (*fileLoad, error) {
+	reader, err := rowfile.NewReader(file.Source, options.IsHex)
+	if err != nil {
+		return nil, convertReadError(err)
+	}
+	load := &fileLoad{name: file.Name, reader: reader, options: client.LoadOptions{
+		AsOf:          cmp.Or(timeline.exportedAt, timeline.getExportTimestamp(reader.Header), client.Timestamp(timeline.job.GetAsOf())),
+		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes, UndonePurgeIDs: options.UndonePurgeIDs,
+	}}
+	if reader.Header != nil {
+		load.span, _ = reader.Header.GetSpan() // NewReader has checked it.
+		if timeline.getExportTimestamp(reader.Header) == 0 {
+			timeline.PrintNotice("%s does not name this cluster. Rows that another cluster removed after the export are not recognized.", file.Name)
+		}
+	}
+	if load.options.AsOf == 0 {
+		load.options.FillsAbsentKeys, load.options.OmitsCoveredRows = true, options.OmitsCoveredRows
+		load.options.AsOf, err = timeline.getStartTimestamp(ctx)
+	}
+	return load, err
+}
+
+// getExportTimestamp returns the as-of time of an export of this cluster or a predecessor, and zero for any other file.
+func (timeline *timeline) getExportTimestamp(header *rowfile.Header) client.Timestamp {
+	routes := timeline.Routes
+	if header == nil {
+		return 0
+	} else if header.ClusterID == routes.ClusterId {
+		return client.Timestamp(header.ReadTimestamp)
+	}
+	// The remainder of a predecessor may have run on, but its exports reflect no deletion of its successor.
+	for index, endTimestamp := range routes.PredecessorEndTimestamps {
+		if routes.PredecessorClusterIds[index] == header.ClusterID {
+			return client.Timestamp(min(header.ReadTimestamp, endTimestamp))
+		}
+	}
+	return 0
+}

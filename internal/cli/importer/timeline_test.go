@@ -1,0 +1,18 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/cli/rowfile"
+)
+
+func TestExportOfAPredecessorPrecedesItsSuccessor(t *testing.T) {
+	routes := &pb.GetRoutesResponse{ClusterId: 3, PredecessorClusterIds: []uint64{1, 2}, PredecessorEndTimestamps: []uint64{100, 200}}
+	times := timeline{Importer: &Importer{Routes: routes}}
+	for clusterID, expected := range []uint64{0, 100, 150, 150, 0} {
+		require.EqualValues(t, expected, times.getExportTimestamp(&rowfile.Header{ClusterID: uint64(clusterID), ReadTimestamp: 150}))
+	}
+}

@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const maxUndoStreamCount = 8
+
+// Undo is the load of the rows that were visible just before one purge committed.
+type Undo struct {
+	importer *Importer
+	purge    *pb.Purge
+	// Spans are the purge's spans and keys, disjoint and in key order.
+	Spans []keyspan.Span
+	// AsOf is the timestamp at which the rows are read.
+	AsOf client.Timestamp
+}
+
+// PlanUndo changes nothing.
+func (importer *Importer) PlanUndo(purge *pb.Purge) *Undo {
+	var spans []keyspan.Span
+	for _, span := range purge.ListCoveredSpans() {
+		spans = append(spans, span.GetKeySpan())
+	}
+	return &Undo{importer: importer, purge: purge, Spans: keyspan.Merge(spans), AsOf: client.Timestamp(purge.CommitTimestamp - 1)}
+}
+
+// CountRows returns the number of rows that Run offers to the cluster. It fails as Run would if they are no longer readable.
+func (undo *Undo) CountRows(ctx context.Context) (uint64, error) {
+	var rowCount atomic.Uint64
+	err := undo.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
+		for _, err := range rows {
+			if err != nil {
+				return err
+			}
+			rowCount.Add(1)
+		}
+		return nil
+	})
+	return rowCount.Load(), err
+}
+
+// Run marks the receipt undone, and then loads the rows. It exempts every purge that is already undone.
+func (undo *Undo) Run(ctx context.Context) (Progress, error) {
+	importer := undo.importer
+	undonePurgeIDs, err := importer.Cluster.MarkPurgeUndone(ctx, undo.purge.Id)
+	if err != nil {
+		return Progress{}, fmt.Errorf("mark purge %s undone: %w", undo.purge.Id, err)
+	}
+	defer importer.startTemporaryJobs(ctx, undo.Spans, undo.AsOf)()
+	shared := newLoader(importer.Cluster.Load, maxUndoStreamCount, importer.BytesPerSecond, importer.OnProgress)
+	err = undo.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
+		return shared.loadStream(ctx, rows, client.LoadOptions{AsOf: undo.AsOf, UndonePurgeIDs: undonePurgeIDs})
+	})
+	if err != nil {
+		err = fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
+	}
+	return shared.progress, err
+}
+
+// scanInParallel divides the rows at AsOf by shard among concurrent calls of consumeRows.
+func (undo *Undo) scanInParallel(ctx context.Context, isKeysOnly bool,
+	consumeRows func(context.Context, iter.Seq2[client.Row, error]) error) error {
+	parts := splitAtShards(undo.Spans, undo.importer.Routes.Routes)
+	queue := make(chan keyspan.Span, len(parts))
+	for _, part := range parts {
+		queue <- part
+	}
+	close(queue)
+	group, ctx := errgroup.WithContext(ctx)
+	options := client.ScanOptions{Timestamp: undo.AsOf, KeysOnly: isKeysOnly}
+	scanParts := func(yield func(client.Row, error) bool) {
+		for part := range queue {
+			for row, err := range undo.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
+				if !yield(row, err) {
+					return
+				}
+			}
+		}
+	}
+	for range min(len(parts), maxUndoStreamCount) {
+		group.Go(func() error { return consumeRows(ctx, scanParts) })
+	}
+	return group.Wait()
+}
+
+// splitAtShards divides spans at the start keys of routes, which are in key order. It drops no key, whatever the routes cover.
+func splitAtShards(spans []keyspan.Span, routes []*pb.Route) (parts []keyspan.Span) {
+	for _, span := range spans {
+		for ; len(routes) > 0 && span.EndsAfter(routes[0].Shard.Start); routes = routes[1:] {
+			if boundary := routes[0].Shard.Start; bytes.Compare(boundary, span.Start) > 0 {
+				parts, span.Start = append(parts, keyspan.Span{Start: span.Start, End: boundary}), boundary
+			}
+		}
+		parts = append(parts, span)
+	}
+	return parts
+}
