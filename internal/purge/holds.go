@@ -205,33 +205,52 @@ func resolveHold(policy *shardpb.GCPolicy, logged *shardpb.HoldRecord, threshold
 func (service *Service) ReleaseHold(request *pb.ReleaseHoldRequest, principal string, authorize func(*pb.Hold) *pb.Error,
 	done func(*pb.Hold, *pb.Error),
 ) {
-	released, absence := &pb.Hold{Name: request.Name}, newInvalidError("no hold has the name")
-	release := func(handleAbsence func()) {
-		service.updatePolicy(newHoldCaller(principal, request.Name, request.Fence), func(policy *shardpb.GCPolicy) *pb.Error {
-			record := findHold(policy, request.Name)
-			if record == nil {
+	released := &pb.Hold{Name: request.Name}
+	service.removeFromPolicy(newHoldCaller(principal, request.Name, request.Fence), func(policy *shardpb.GCPolicy) (bool, *pb.Error) {
+		record := findHold(policy, request.Name)
+		if record == nil {
+			return false, nil
+		}
+		released = record.Hold
+		removeHold(policy, record)
+		return true, authorize(released)
+	}, func(isFound bool, failure *pb.Error) {
+		if !isFound {
+			released = nil
+		}
+		done(released, failure)
+	})
+}
+
+// removeFromPolicy removes a hold or load job. If remove finds none, no earlier creation by the caller's principal can still commit.
+func (service *Service) removeFromPolicy(caller policyCaller, remove func(*shardpb.GCPolicy) (isFound bool, _ *pb.Error),
+	done func(isFound bool, _ *pb.Error),
+) {
+	absence := newInvalidError("the policy lacks the name")
+	attemptRemoval := func(handleAbsence func()) {
+		service.updatePolicy(caller, func(policy *shardpb.GCPolicy) *pb.Error {
+			isFound, failure := remove(policy)
+			if !isFound {
 				return absence
 			}
-			released = record.Hold
-			removeHold(policy, record)
-			return authorize(released)
+			return failure
 		}, func(failure *pb.Error) {
 			if failure == absence {
 				handleAbsence()
 			} else {
-				done(released, failure)
+				done(failure == nil, failure)
 			}
 		})
 	}
-	// Anyone may release an unknown name, so that leaves the policy alone, and fences only the principal's own creations.
+	// Anyone may remove an unknown name, so that leaves the policy alone, and fences only the principal's own creations.
 	// One of them may commit before the barrier does.
-	release(func() {
-		barrier := &directory.Change{Fence: request.Fence, Object: describeHoldBarrier(principal), IsBarrier: true}
+	attemptRemoval(func() {
+		barrier := &directory.Change{Fence: caller.change.Fence, Object: describeHoldBarrier(caller.principal), IsBarrier: true}
 		service.options.Directory.RecordChange(barrier, func(failure *pb.Error) {
 			if failure != nil {
-				done(nil, failure)
+				done(false, failure)
 			} else {
-				release(func() { done(nil, nil) })
+				attemptRemoval(func() { done(false, nil) })
 			}
 		})
 	})

@@ -44,7 +44,9 @@ func (service *Service) CreateLoadJob(request *pb.CreateLoadJobRequest, owner Lo
 		putJob := func(policy *shardpb.GCPolicy) *pb.Error {
 			return service.putLoadJob(policy, request, owner, hlc.Timestamp(response.GetTimestamp.Timestamp))
 		}
-		service.updatePolicy(newLoadJobCaller(owner.Principal, request.Name, request.Fence), putJob, func(failure *pb.Error) {
+		caller := newLoadJobCaller(owner.Principal, request.Name, request.Fence)
+		caller.change.BarrierObject = describeHoldBarrier(owner.Principal)
+		service.updatePolicy(caller, putJob, func(failure *pb.Error) {
 			index, isFound := findLoadJob(service.policy, request.Name)
 			switch {
 			case failure != nil:
@@ -120,24 +122,20 @@ func checkLoadJobQuota(policy *shardpb.GCPolicy, owner LoadJobOwner) *pb.Error {
 func (service *Service) EndLoadJob(request *pb.EndLoadJobRequest, principal string, authorize func(*pb.LoadJob) *pb.Error,
 	done func(*pb.LoadJob, *pb.Error),
 ) {
-	ended, absence := &pb.LoadJob{Name: request.Name}, newInvalidError("no load job has the name")
-	service.updatePolicy(newLoadJobCaller(principal, request.Name, request.Fence), func(policy *shardpb.GCPolicy) *pb.Error {
+	ended := &pb.LoadJob{Name: request.Name}
+	service.removeFromPolicy(newLoadJobCaller(principal, request.Name, request.Fence), func(policy *shardpb.GCPolicy) (bool, *pb.Error) {
 		index, isFound := findLoadJob(policy, request.Name)
 		if !isFound {
-			return absence
+			return false, nil
 		}
 		ended = policy.LoadJobs[index]
 		policy.LoadJobs = slices.Delete(policy.LoadJobs, index, index+1)
-		return authorize(ended)
-	}, func(failure *pb.Error) {
-		switch failure {
-		case absence:
-			done(nil, nil)
-		case nil:
-			done(ended, nil)
-		default:
-			done(nil, failure)
+		return true, authorize(ended)
+	}, func(isFound bool, failure *pb.Error) {
+		if !isFound {
+			ended = nil
 		}
+		done(ended, failure)
 	})
 }
 
