@@ -130,3 +130,13 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		require.Contains(t, target.requireExit(exitInvalidInput, "import", writeTestFile(t, lines[0]+lines[2])).stderr, "footer counts 1")
 	})
 }
+
+func TestLargeSortedFileIsLoadedWholeInSections(t *testing.T) {
+	t.Parallel()
+	const rowCount = 55_000 // The file has two sections.
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1, SplitKeys: [][]byte{[]byte("a/3")}}))
+	path := runner.exportRows("a/", rowCount)
+	purge := runner.runPurgeAndWait("--prefix", "a/")
+	runner.requireExit(exitSuccess, "delete", "a/54999")
+	runner.requireImport(importCounts{Loaded: rowCount - 1, Deleted: 1}, path, "--undo", purge.PurgeID)
+}

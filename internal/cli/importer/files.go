@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +20,12 @@ import (
 // Now stands for the start of the import in Options.
 const Now = hlc.MaxTimestamp
 
-const maxConcurrentFileCount = 8
+const (
+	// maxStreamCount is the number of files, or parts of them, that are read at once.
+	maxStreamCount = 8
+	// minSectionBytes keeps a file whole if two concurrent batches hold most of it.
+	minSectionBytes = 8 << 20
+)
 
 // Importer runs one command against a cluster.
 type Importer struct {
@@ -45,7 +51,7 @@ type Options struct {
 	SkipCount uint64
 }
 
-// File is one input. Its name appears in messages.
+// File is one input. Its name appears in messages. A Source that is an *os.File is at its start.
 type File struct {
 	Name   string
 	Source io.Reader
@@ -54,6 +60,7 @@ type File struct {
 // fileLoad is a file whose first line has been read.
 type fileLoad struct {
 	name    string
+	source  io.Reader
 	reader  *rowfile.Reader
 	options client.LoadOptions
 	// span is the exported span, or all keys.
@@ -84,26 +91,63 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	if timeline.job == nil {
 		defer importer.startTemporaryJobs(ctx, spans, asOf)()
 	}
-	shared := newLoader(importer.Cluster.Load, min(len(files), maxConcurrentFileCount), importer.BytesPerSecond, importer.OnProgress)
-	shared.progress.DoneCount = options.SkipCount
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentFileCount)
-	for _, load := range loads {
-		group.Go(func() error {
-			err := shared.loadStream(ctx, importer.readRows(load, timeline.job, options.SkipCount), load.options)
-			if err != nil {
-				return fmt.Errorf("%s: %w", load.name, load.addRemedy(err))
-			}
-			return nil
-		})
+	return importer.loadFiles(ctx, loads, timeline.job, options.SkipCount)
+}
+
+func (importer *Importer) loadFiles(ctx context.Context, loads []*fileLoad, job *pb.LoadJob, skipCount uint64) (Progress, error) {
+	readers, streamCount := make([][]*rowfile.Reader, len(loads)), 0
+	for index, load := range loads {
+		readers[index] = []*rowfile.Reader{load.reader}
+		if len(importer.Routes.Routes) > 1 && skipCount == 0 {
+			readers[index] = load.splitFile(ctx, maxStreamCount/len(loads), job.GetSpan().GetKeySpan())
+		}
+		streamCount += len(readers[index])
 	}
-	err = group.Wait()
+	shared := newLoader(importer.Cluster.Load, min(streamCount, maxStreamCount), importer.BytesPerSecond, importer.OnProgress)
+	shared.progress.DoneCount = skipCount
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStreamCount)
+	for fileIndex, load := range loads {
+		for sectionIndex, reader := range readers[fileIndex] {
+			group.Go(func() error {
+				err := shared.loadStream(ctx, importer.readRows(load.name, reader, job, skipCount), load.options, sectionIndex == 0)
+				if err != nil {
+					return fmt.Errorf("%s: %w", load.name, load.addRemedy(err))
+				}
+				return nil
+			})
+		}
+	}
+	err := group.Wait()
 	return shared.progress, err
 }
 
-// readRows yields the rows of load after the first skipCount. An error is yielded last. job may be nil.
-func (importer *Importer) readRows(load *fileLoad, job *pb.LoadJob, skipCount uint64) iter.Seq2[client.Row, error] {
-	reader, jobSpan := load.reader, job.GetSpan().GetKeySpan()
+// splitFile returns up to maxCount readers of a large, sorted, regular file, whose batches would otherwise reach one shard at a time.
+// Any other file has one.
+func (load *fileLoad) splitFile(ctx context.Context, maxCount int, validKeys keyspan.Span) []*rowfile.Reader {
+	whole := []*rowfile.Reader{load.reader}
+	file, isFile := load.source.(*os.File)
+	if !isFile {
+		return whole
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return whole
+	}
+	sectionCount := min(maxCount, int(info.Size()/minSectionBytes))
+	if sectionCount < 2 {
+		return whole
+	}
+	sections := load.reader.SplitSortedFile(ctx, io.NewSectionReader(file, 0, info.Size()), sectionCount, validKeys)
+	if sections == nil {
+		return whole
+	}
+	return sections
+}
+
+// readRows yields the rows of reader after the first skipCount. An error is yielded last. job may be nil.
+func (importer *Importer) readRows(name string, reader *rowfile.Reader, job *pb.LoadJob, skipCount uint64) iter.Seq2[client.Row, error] {
+	jobSpan := job.GetSpan().GetKeySpan()
 	return func(yield func(client.Row, error) bool) {
 		row, hasRow, err := reader.ReadRow()
 		for ; hasRow && jobSpan.ContainsKey(row.Key); row, hasRow, err = reader.ReadRow() {
@@ -116,8 +160,8 @@ func (importer *Importer) readRows(load *fileLoad, job *pb.LoadJob, skipCount ui
 			err = reader.AddLineNumber(fmt.Errorf("the key %.80q is outside the span %s of job %q", row.Key, jobSpan, job.Name))
 		case err == nil && reader.RowCount < skipCount:
 			err = fmt.Errorf("--skip-rows is %d, but the file's row count is %d", skipCount, reader.RowCount)
-		case err == nil && reader.Footer != nil && reader.Footer.RowCount != reader.RowCount:
-			importer.PrintNotice("%s has %d rows, but was exported with %d.", load.name, reader.RowCount, reader.Footer.RowCount)
+		case err == nil && reader.HasAddedRows():
+			importer.PrintNotice("%s has %d rows, but was exported with %d.", name, reader.RowCount, reader.Footer.RowCount)
 		}
 		if err != nil {
 			yield(client.Row{}, convertReadError(err))

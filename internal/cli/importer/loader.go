@@ -75,7 +75,7 @@ func (loader *loader) waitForRate(ctx context.Context, byteCount int) (err error
 	return err
 }
 
-func (loader *loader) recordResult(rows []client.Row, result client.LoadResult) {
+func (loader *loader) recordResult(rows []client.Row, result client.LoadResult, isFileStart bool) {
 	loader.mutex.Lock()
 	defer loader.mutex.Unlock()
 	progress := &loader.progress
@@ -96,7 +96,7 @@ func (loader *loader) recordResult(rows []client.Row, result client.LoadResult) 
 		default:
 			progress.Superseded++
 		}
-		if progress.Sealed == 0 {
+		if isFileStart && progress.Sealed == 0 {
 			progress.DoneCount++
 		}
 	}

@@ -50,14 +50,16 @@ func (rows *batch) mayShareKey(other *batch) bool {
 type stream struct {
 	*loader
 	options client.LoadOptions
+	// isFileStart is set if the rows are the first of their file, and so count towards Progress.DoneCount.
+	isFileStart bool
 	// active holds the started batches, oldest first.
 	active []*batch
 }
 
 // loadStream loads rows until they end or yield an error. Unless a load fails, every row before that error is loaded.
-func (loader *loader) loadStream(ctx context.Context, rows iter.Seq2[client.Row, error], options client.LoadOptions) error {
+func (loader *loader) loadStream(ctx context.Context, rows iter.Seq2[client.Row, error], options client.LoadOptions, isFileStart bool) error {
 	ctx, cancel := context.WithCancel(ctx)
-	current := &stream{loader: loader, options: options}
+	current := &stream{loader: loader, options: options, isFileStart: isFileStart}
 	defer func() {
 		cancel()
 		for _, abandoned := range current.active {
@@ -119,7 +121,7 @@ func (current *stream) finishOldestBatch() error {
 	<-oldest.done
 	current.active = slices.Delete(current.active, 0, 1)
 	if oldest.err == nil {
-		current.recordResult(oldest.rows, oldest.result)
+		current.recordResult(oldest.rows, oldest.result, current.isFileStart)
 	}
 	return oldest.err
 }

@@ -53,7 +53,7 @@ func TestBatchesOverlapUnlessTheyShareAKey(t *testing.T) {
 				order = append(order, rows[0].Timestamp)
 				return nil
 			})
-			require.NoError(t, shared.loadStream(t.Context(), generateRows(rowCount, keyCount, nil), client.LoadOptions{}))
+			require.NoError(t, shared.loadStream(t.Context(), generateRows(rowCount, keyCount, nil), client.LoadOptions{}, true))
 			require.Equal(t, expectedOrder, order)
 		})
 	}
@@ -74,7 +74,7 @@ func TestBlockedClusterBoundsTheRowsThatAreRead(t *testing.T) {
 				readCount++
 				return yield(row, err)
 			})
-		}, client.LoadOptions{})
+		}, client.LoadOptions{}, true)
 		require.ErrorIs(t, err, errOutage)
 		require.Less(t, (readCount-FirstBatchRowCount)*1000, (maxActiveBatchCount+1)*shared.maxBatchBytes)
 		require.EqualValues(t, FirstBatchRowCount, shared.progress.DoneCount, "the batch after the failed one is not done")
@@ -86,7 +86,7 @@ func TestRowsBeforeABadLineAreLoadedAtTheGivenRate(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			errBadLine, startTime := errors.New("bad line"), time.Now()
 			shared := newTestLoader(bytesPerSecond, func([]client.Row) error { return nil })
-			require.ErrorIs(t, shared.loadStream(t.Context(), generateRows(5000, 5000, errBadLine), client.LoadOptions{}), errBadLine)
+			require.ErrorIs(t, shared.loadStream(t.Context(), generateRows(5000, 5000, errBadLine), client.LoadOptions{}, true), errBadLine)
 			require.EqualValues(t, 5000, shared.progress.Loaded)
 			require.InDelta(t, 5_000_000/bytesPerSecond, time.Since(startTime).Seconds(), 0.2)
 		})

@@ -104,7 +104,7 @@ func (timeline *timeline) openFile(ctx context.Context, file File, options Optio
 	if err != nil {
 		return nil, convertReadError(err)
 	}
-	load := &fileLoad{name: file.Name, reader: reader, options: client.LoadOptions{
+	load := &fileLoad{name: file.Name, source: file.Source, reader: reader, options: client.LoadOptions{
 		AsOf:          cmp.Or(timeline.exportedAt, timeline.getExportTimestamp(reader.Header), client.Timestamp(timeline.job.GetAsOf())),
 		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes, UndonePurgeIDs: options.UndonePurgeIDs,
 	}}

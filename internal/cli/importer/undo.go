@@ -14,8 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-const maxUndoStreamCount = 8
-
 // Undo is the load of the rows that were visible just before one purge committed.
 type Undo struct {
 	importer *Importer
@@ -58,9 +56,9 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 		return Progress{}, fmt.Errorf("mark purge %s undone: %w", undo.purge.Id, err)
 	}
 	defer importer.startTemporaryJobs(ctx, undo.Spans, undo.AsOf)()
-	shared := newLoader(importer.Cluster.Load, maxUndoStreamCount, importer.BytesPerSecond, importer.OnProgress)
+	shared := newLoader(importer.Cluster.Load, maxStreamCount, importer.BytesPerSecond, importer.OnProgress)
 	err = undo.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
-		return shared.loadStream(ctx, rows, client.LoadOptions{AsOf: undo.AsOf, UndonePurgeIDs: undonePurgeIDs})
+		return shared.loadStream(ctx, rows, client.LoadOptions{AsOf: undo.AsOf, UndonePurgeIDs: undonePurgeIDs}, false)
 	})
 	if err != nil {
 		err = fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
@@ -88,7 +86,7 @@ func (undo *Undo) scanInParallel(ctx context.Context, isKeysOnly bool,
 			}
 		}
 	}
-	for range min(len(parts), maxUndoStreamCount) {
+	for range min(len(parts), maxStreamCount) {
 		group.Go(func() error { return consumeRows(ctx, scanParts) })
 	}
 	return group.Wait()

@@ -30,6 +30,8 @@ type Reader struct {
 
 	lines *lineReader
 	isHex bool
+	// isSection is set if the reader has a part of a file, whose footer is already checked.
+	isSection bool
 	// line is the last decoded line. isPending is set if ReadRow has yet to use it.
 	line      inputLine
 	isPending bool
@@ -80,11 +82,17 @@ func (reader *Reader) ReadRow() (row client.Row, hasRow bool, err error) {
 	return row, true, nil
 }
 
+// HasAddedRows reports whether a file that was read to its end has more rows than its footer counts.
+func (reader *Reader) HasAddedRows() bool {
+	return reader.Footer != nil && reader.RowCount > reader.Footer.RowCount
+}
+
 // AddLineNumber returns err with the number of the line of the last row.
 func (reader *Reader) AddLineNumber(err error) error { return reader.lines.addLineNumber(err) }
 
 func (reader *Reader) checkFooter() error {
 	switch {
+	case reader.isSection:
 	case reader.Header != nil && reader.Footer == nil:
 		return errors.New("the export has no footer, so it is incomplete; finish it with 'tidemark export --resume'")
 	case reader.Footer != nil && reader.RowCount < reader.Footer.RowCount:
