@@ -96,7 +96,7 @@ func (client *Client) issueIDs(calls []*call) {
 	for _, call := range calls {
 		if call.retry.Operation == routing.OperationWrite && call.id.sequence == 0 {
 			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
-			call.id.afterTimestamp = call.binding.received.getAfterTimestamp(timestamp)
+			call.id.afterTimestamp = call.binding.received.getAfterTimestamp()
 			call.id.timestamp = cmp.Or(Timestamp(call.retry.GetRequiredIDTimestamp()), timestamp)
 		}
 	}
@@ -204,7 +204,7 @@ func (call *call) handleResponse(response *pb.Response) {
 		call.client.monitor.recordRecovery(call.retry.GetRoute())
 	}
 	timestamp := max(response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
-	call.binding.received.observeTimestamp(timestamp, NewTimestamp(time.Now()))
+	call.binding.received.observeTimestamp(timestamp)
 	call.finish(response, nil)
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,7 +93,7 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 			}
 		}
 	}
-	client.getBinding(ctx).received.observeTimestamp(uint64(result.Timestamp), NewTimestamp(time.Now()))
+	client.getBinding(ctx).received.observeTimestamp(uint64(result.Timestamp))
 	return result, nil
 }
 
