@@ -245,6 +245,7 @@ func (leadership *leadership) advanceMembership() {
 		if replica.host.Loop.GetMonotonicTime()-progress.liveTime >= learnerTimeout {
 			leadership.removeLearner(ignoreFailure)
 		}
+	case progress.diskFlags&flagDiskFull != 0: // The directory cancels the move after that node's next report.
 	case progress.isVerified && progress.MatchIndex >= leadership.tickCommitIndex:
 		leadership.enterJointConfiguration(learner, ignoreFailure)
 	}

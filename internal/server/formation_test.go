@@ -80,7 +80,7 @@ func TestIdentityFile(t *testing.T) {
 }
 
 func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
-	for _, version := range []int{1, 2, 3, 4} {
+	for _, version := range []int{1, 2, 3, 4, 5} {
 		directory := t.TempDir()
 		founding, err := (&directorypb.Founding{Founders: slices.Repeat([]*directorypb.Founder{{}}, 5)}).MarshalVT()
 		require.NoError(t, err)
@@ -88,7 +88,7 @@ func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
 		for range 2 {
 			opened, err := openIdentity(directory)
 			require.NoError(t, err)
-			require.Equal(t, nodeIdentity{FormatVersion: 5, Token: "token", ClusterID: 5, NodeID: 7,
+			require.Equal(t, nodeIdentity{FormatVersion: 6, Token: "token", ClusterID: 5, NodeID: 7,
 				ReplicationFactor: 5, Founding: founding, Checksum: opened.Checksum}, opened)
 			content, err := os.ReadFile(filepath.Join(directory, identityFileName))
 			require.NoError(t, err)

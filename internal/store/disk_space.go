@@ -150,19 +150,25 @@ func (store *Store) reclaimFiles() {
 			store.fail(fmt.Errorf("reclaim disk space: %w", err))
 			return
 		}
-		diskState := store.judgeDiskSpace(usage)
-		isFull := diskState.RefusesPuts
-		if isFull && !store.maintenance.isDiskFull {
-			store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
-		}
-		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
-		store.maintenance.refusesPointDeletes = diskState.RefusesPointDeletes
-		refusedWrites := store.host.RefusesWrites()
-		if store.host.SetDiskState(diskState); diskState.RefusesWrites && !refusedWrites {
-			// The leader of an idle shard learns the state from the response to its heartbeat, before it logs a write that cannot commit.
-			for local := range store.listReplicas() {
-				local.replica.QueryLeader()
-			}
-		}
+		store.maintenance.isReclaiming = false
+		store.recordDiskUsage(usage)
 	})
+}
+
+// recordDiskUsage makes the replicas refuse what usage leaves no space for.
+func (store *Store) recordDiskUsage(usage env.DiskUsage) {
+	diskState := store.judgeDiskSpace(usage)
+	isFull := diskState.RefusesPuts
+	if isFull && !store.maintenance.isDiskFull {
+		store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
+	}
+	store.maintenance.isDiskFull, store.maintenance.diskUsage = isFull, usage
+	store.maintenance.refusesPointDeletes = diskState.RefusesPointDeletes
+	refusedWrites := store.host.RefusesWrites()
+	if store.host.SetDiskState(diskState); diskState.RefusesWrites && !refusedWrites {
+		// The leader of an idle shard learns the state from the response to its heartbeat, before it logs a write that cannot commit.
+		for local := range store.listReplicas() {
+			local.replica.QueryLeader()
+		}
+	}
 }

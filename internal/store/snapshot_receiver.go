@@ -246,6 +246,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 	install := func() {
 		var machine *shard.Machine
 		var installErr error
+		var usage env.DiskUsage
 		store.runTask(env.TaskFlush, func() (err error) {
 			var tree *lsm.Tree
 			metadata := snapshot.metadata
@@ -261,6 +262,9 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 				}
 			}
 			machine, err = shard.Open(tree, metadata)
+			if err == nil {
+				usage, err = store.MeasureDisk()
+			}
 			return err
 		}, func(err error) {
 			delete(store.incoming, local.id)
@@ -289,6 +293,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 				incarnation = local.replica.OpenRejoin(true)
 			}
 			store.stats.InstalledSnapshots++
+			store.recordDiskUsage(usage) // A learner's first response must tell its leader if the snapshot has filled the disk.
 			store.startReplica(local, incarnation, childCampaignDelay)
 			if isNew && store.getRecordedDescriptor != nil {
 				store.ObserveDescriptor(store.getRecordedDescriptor(local.id)) // It skipped the shard while that was busy.
