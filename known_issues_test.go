@@ -22,13 +22,16 @@ func TestIndexAndKnownIssuesFollowEachBugsState(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	readme, index := readText(t, "README.md"), readText(t, "journal/README.md")
-	statePattern := regexp.MustCompile(`(?m)^State: (open|partly fixed|unfixable|fixed|refuted)$`)
+	semantics := readText(t, "docs/semantics.md")
+	statePattern := regexp.MustCompile(`(?m)^State: (open|partly fixed|unfixable|outside the fault model|fixed|refuted)$`)
 	for _, path := range paths {
 		match := statePattern.FindStringSubmatch(readText(t, path))
 		require.NotNil(t, match, "%s has no state", path)
 		state := match[1]
 		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+") | "+state+" |"), "the journal's index lacks %s as %s", path, state)
-		assert.Equal(t, state != "fixed" && state != "refuted", strings.Contains(readme, "("+path+")"),
+		isOutside := state == "outside the fault model"
+		assert.True(t, !isOutside || strings.Contains(semantics, "(../"+path+")"), "the fault model lacks %s", path)
+		assert.Equal(t, state != "fixed" && state != "refuted" && !isOutside, strings.Contains(readme, "("+path+")"),
 			"whether the README's known issues list %s, which is %s", path, state)
 	}
 }

@@ -175,7 +175,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
-| [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
+| [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | outside the fault model |
 | [A purge among very compressible rows frees no space](bug-compressible-rows-hide-garbage.md) | partly fixed |
 | [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
 | [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | fixed |
@@ -191,29 +191,29 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | partly fixed |
-| [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
+| [Three restored disks went unnoticed](bug-old-backup-undetected.md) | outside the fault model |
 | [The old limits of purges applied after a crash](bug-old-limits-after-crash.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [After a recovery of the directory, a rerun removed newer rows](bug-recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
-| [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
+| [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | outside the fault model |
 | [A purge of large rows with many versions passed the size limit](bug-size-limit-overwritten-rows.md) | fixed |
 | [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | partly fixed |
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
-| [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
+| [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | fixed |
 | [An import's undo gave a finished import's rows new timestamps](bug-undo-renews-finished-rows.md) | fixed |
 | [A live row that an import's undo restores survives a purge with an earlier cutoff](bug-undo-renews-restored-rows.md) | fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | fixed |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
-| [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
+| [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | outside the fault model |
 | [One dead node and two reboots stop a shard, although four nodes run](bug-known-two-reboots.md) | unfixable |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | fixed |
 | [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
-| [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | unfixable |
+| [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | outside the fault model |
 | [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | unfixable |
 | [A receipt stays erased while a restored disk that never reported holds the rows](bug-unreported-restored-disk.md) | unfixable |
 | [An abandoned purge with a seal removed the rows written since](bug-abandoned-sealed-purge.md) | fixed |

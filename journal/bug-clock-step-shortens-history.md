@@ -1,6 +1,6 @@
 # Clocks that stay ahead on most nodes shorten the history for good
 
-State: partly fixed
+State: outside the fault model
 
 - **Found by** the project's own review.
 - **Symptom.** All clocks were an hour ahead for longer than the step filter's delay. After their correction, a read 16 s back failed

@@ -8,5 +8,18 @@ State: fixed
   span.
 - **Fix.** The recipe uses `GetTimestamp` of all spans. The reproduction, which takes the first scan's timestamp, is unchanged and still shows the old
   state.
-- **Test.** None of its own: the audit checks `GetTimestamp` against every acknowledged write.
+- **Test.** The audit checks `GetTimestamp` against every acknowledged write.
 - **Cost.** None.
+
+## Why the timestamp stays old
+
+The reproduction expects that the timestamp of a latest read of shard A is at or above every write that shard B has acknowledged. Let the two have no node in common, and delay
+the messages between them. B keeps committing, at timestamps that A's nodes cannot bound without trusting a clock. So the read must ask B, or its answer depends on a clock.
+
+| Option | Why not |
+|---|---|
+| Ask every shard | Each get would cost a round trip to the whole fleet, and fail with any shard. `GetTimestamp` asks just the spans that the caller names. |
+| Log an entry at the clock's time when the shard's timestamp is old | A replicated write for each read of a cold channel. The recipe would then work in tests and fail under skew, or within the permitted age. |
+| Return the clock's time without an entry | A later leader could commit below it, and a served read would change. |
+
+The manual states the rule, and the changelog has the recipe. `TestTimestampOfAllSpansShowsAPurgeBesideAnIdleSpan` runs it.

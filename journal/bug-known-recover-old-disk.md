@@ -1,6 +1,6 @@
 # `recover` with an old disk loses acknowledged writes
 
-State: unfixable
+State: outside the fault model
 
 **Found by** the project's own exhaustive check, and reproduced by a model tester of the operator's tools. Nodes 3, 4 and 5 acknowledged a
 purge and a put. All machines rebooted, node 3 from an old disk, and 4 and 5 stayed down. After `recover` the purged row was back and the put was

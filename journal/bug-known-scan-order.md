@@ -9,10 +9,8 @@ State: partly fixed
   reaches them. One shard can be ahead because of skew, a restart's floor, or a read ahead of the clock.
 - **Fix.** Before a latest scan returns its first page, each shard that it has yet to read commits an entry at or above its timestamp. No
   write that is sent after that answer is in the scan, whatever the clocks. A multi-get or a single page has read all of its shards anyway.
-- **Second fix.** The Go and Python clients send the highest timestamp that they have received as `after_timestamp`, and the node's clock observes
-  it like a peer's. One client's sequential writes are then in order at every timestamp, without waiting. A value over `--max-clock-offset`
-  ahead is ignored, so there is no [ratchet](future-timestamps.md) and no refusal. Verifying it by a poll instead would delay most writes
-  by a poll's interval for as long as any shard is far ahead.
+- **Second fix.** The Go and Python clients send the highest timestamp that they have received as `after_timestamp`, and the leader
+  [stamps above it](bug-timestamp-ahead-hides-others.md). One client's sequential writes are then in order at every timestamp, without waiting.
 - **Tests.** `TestWriteCommitsAboveItsAfterTimestamp`, `TestWriteCarriesTheHighestReceivedTimestamp` with its Python counterpart, and
   `TestLatestScanHasNoPutThatWasSentAfterItsFirstPage`. The reproduction on five processes, which failed in its first round, passes.
 - **Cost.** The first page of a latest scan over several shards takes another round trip, and an empty entry on each remaining shard that is
@@ -21,7 +19,7 @@ State: partly fixed
 
 ## What is left
 
-Both puts are sent while the first call of the read runs, and by different clients, or while a shard is over `--max-clock-offset` ahead of a node.
+Both puts are sent while the first call of the read runs, by different clients, and the read is not strict.
 `TestLatestScanThatHasALaterPutHasTheEarlierOne` shows it.
 
 **No protocol has all three of these properties:**
@@ -37,7 +35,7 @@ so by 1 both writes are in the read, or neither is. Take the last gap whose writ
 shard, say A. Now move that delivery, and A's next write, before B's write of that gap. With unbounded clock errors no node can tell the
 difference, so the read has the same rows. It has B's write, and lacks A's, which was acknowledged before B's was sent. That contradicts 1.
 
-So any fix gives up 2 or 3. These designs were worked through, and none was built:
+So any fix gives up 2 or 3. None of these designs suits the default:
 
 | Design | Gives up | Why it is worse than the bug |
 |---|---|---|
@@ -46,3 +44,17 @@ So any fix gives up 2 or 3. These designs were worked through, and none was buil
 | Leaders stop stamping from their report until they learn R | 2 | Overlapping reads starve the writes. Queueing the reads behind them deadlocks across shards, as does a write that is prepared on one side. |
 | Leaders withhold the commit of later entries until every shard has passed R | 2 | No deadlock, but every write of a shard waits for the slowest shard of any reader. A timeout must fail the read, so one slow node delays healthy shards' writes and fails reads. |
 | The same for acknowledgements of the read's keys only | 2 | The least harmful. It has that fault for those keys, takes five rounds instead of two, and a get can still reveal the earlier write. |
+
+## Strict reads
+
+The second design is an option of each read. After all leaders have reported, each is asked whether the read's keys have a write above its report. It
+confirms its leadership again, and looks up to its latest timestamp. Looking only up to the read's timestamp is not enough: the omitted write lies above it.
+
+| How a leader detects a change | Verdict |
+|---|---|
+| Its timestamp has advanced | Another tenant's writes would starve the read, and so would the read's own empty entry. |
+| The digests at both timestamps differ | Linear in the span, and it misses a put that was deleted again. |
+| The page cache's `ScanChanges` | It gives up after 16 intervals of tombstones, so a span with many old purges would never succeed. |
+| **Any version or tombstone of the keys above the report** | Chosen. |
+
+`TestStrictReadThatHasALaterPutHasTheEarlierOne` runs the failing schedule. A third of the simulation's scans are strict, and the checker compares them with the order of the writes.

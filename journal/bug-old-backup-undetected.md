@@ -1,6 +1,6 @@
 # Three restored disks went unnoticed
 
-State: partly fixed
+State: outside the fault model
 
 The manual admitted it, and a model tester of suspected bugs showed that even intact witnesses missed it: with one restart between the backup and its restore, no node recorded a loss.
 A put was gone and a purged row was back.

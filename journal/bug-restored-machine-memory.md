@@ -1,6 +1,6 @@
 # A machine that is restored with its memory passes for a paused one
 
-State: partly fixed
+State: outside the fault model
 
 The manual admitted it, and a review by a model found two pieces of evidence that the nodes discarded.
 

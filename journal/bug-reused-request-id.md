@@ -1,6 +1,6 @@
 # A request ID that is reused for another home shard applies again
 
-State: unfixable
+State: outside the fault model
 
 - **Found by** the maintainers.
 - **Symptom.** A caller that sends other operations under a used request ID gets both writes applied if they have different home shards. On one shard,
