@@ -206,10 +206,10 @@ class Client:
         response = self._read_message("KeyValue/Get", request, kv_pb2.GetResponse)
         return Row(response.row.key, response.row.value, response.row.timestamp) if response.HasField("row") else None
 
-    def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None) -> MultiGetResult:
+    def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
         """Read 1 to 1,000 keys on any shards, at one timestamp. Their rows may have up to 16 MiB.
 
-        keys cannot be a tuple, because that is one key.
+        keys cannot be a tuple, because that is one key. strict is as in scan_page.
         """
         if isinstance(keys, tuple | bytes | str) or not isinstance(keys, Iterable):
             raise InvalidArgumentError(f"keys has the type {type(keys).__name__}, expected a list of keys")
@@ -219,6 +219,7 @@ class Client:
         if (key_bytes := max(map(len, encoded_keys))) > _MAX_KEY_BYTES:
             raise InvalidArgumentError(f"an element of keys has {key_bytes} bytes, above the limit of {_MAX_KEY_BYTES}")
         request = kv_pb2.MultiGetRequest(keys=encoded_keys, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
+        request.strict = check_type("strict", strict, bool)
         response = self._read_message("KeyValue/MultiGet", request, kv_pb2.MultiGetResponse)
         rows_by_key = {row.key: Row(row.key, row.value, row.timestamp) for row in response.rows}
         return MultiGetResult([rows_by_key.get(key) for key in encoded_keys], response.read_timestamp)
@@ -243,14 +244,25 @@ class Client:
         return Usage(response.row_count, response.byte_count)
 
     def scan_page(
-        self, span: Span, *, limit: int = 1000, reverse: bool = False, keys_only: bool = False, read_timestamp: int | datetime | None = None
+        self,
+        span: Span,
+        *,
+        limit: int = 1000,
+        reverse: bool = False,
+        keys_only: bool = False,
+        read_timestamp: int | datetime | None = None,
+        strict: bool = False,
     ) -> Page:
-        """Return up to limit rows of span. A page also ends at about 1 MiB. With keys_only, the values are empty."""
+        """Return up to limit rows of span. A page also ends at about 1 MiB. With keys_only, the values are empty.
+
+        With strict, a latest read of several shards returns the rows of one instant, and times out if they keep changing.
+        """
         request = kv_pb2.ScanRequest(
             span=encode_span(span),
             limit=check_positive_integer("limit", limit, 32),
             reverse=check_type("reverse", reverse, bool),
             keys_only=check_type("keys_only", keys_only, bool),
+            strict=check_type("strict", strict, bool),
             read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
         )
         rows: list[Row] = []
@@ -274,13 +286,14 @@ class Client:
         reverse: bool = False,
         keys_only: bool = False,
         read_timestamp: int | datetime | None = None,
+        strict: bool = False,
     ) -> Iterator[Row]:
         """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
 
         def read_page(span: Span, remaining_count: int, read_timestamp: int | datetime | None) -> Page:
             return self.scan_page(
-                span, limit=min(remaining_count, 1000), reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp
+                span, limit=min(remaining_count, 1000), reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
             )
 
         def iterate_rows(page: Page, remaining_count: int) -> Iterator[Row]:
