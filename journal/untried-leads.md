@@ -7,7 +7,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
-| A long first round trip sets the clock reference. | `liveness/median_clock.go` |
 | After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
 
 ## Could crash, hang or break another promise

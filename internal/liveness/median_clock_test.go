@@ -64,6 +64,19 @@ func TestLongRoundTripsGiveAClockReference(t *testing.T) {
 	})
 }
 
+func TestLongFirstRoundTripsDoNotConfirmPartOfAWrongClocksLead(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		const delay = 10 * maxOffset
+		nodes[5].process.Kill()
+		world.SetConditions(simenv.Conditions{Latency: simenv.Latency{Min: delay, Max: delay}})
+		restarted := startNode(world, 5, 5)
+		restarted.process.SetClockOffset(time.Hour)
+		world.RunFor(10 * delay)
+		require.True(t, restarted.options.Clock.HasReference())
+		require.Less(t, restarted.options.Clock.GetReferenceTime().ToTime().Sub(world.GetWallTime()), maxOffset)
+	})
+}
+
 // The three wrong clocks, of nine, are the first that the restarted node knows.
 func TestRestartedNodeWaitsForAMajorityOfTheLiveClocks(t *testing.T) {
 	runSeeds(t, 9, func(t *testing.T, world *simenv.World, nodes []*testNode) {

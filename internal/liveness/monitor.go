@@ -443,6 +443,9 @@ func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTim
 		state.wallOrigin = earliest.Add(roundTrip / 2)
 	} else {
 		previous := cmp.Or(state.wallOrigin, hlc.FromTime(monitor.options.Loop.GetWallTime()).Add(-arrivalTime))
+		if previous > earliest.Add(roundTrip+monitor.options.Clock.GetMaxOffset()) {
+			previous = earliest // previous is refuted, and a timestamp that is too high cannot be taken back.
+		}
 		state.wallOrigin = min(max(previous, earliest), earliest.Add(roundTrip))
 	}
 	if !monitor.options.Clock.HasReference() {
