@@ -18,6 +18,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Named purges and request identity](named-purges.md)
 - [Ordering an import against purges](import-and-purges.md)
 - [Import as a client of the servers' load](import-as-a-load.md)
+- [The servers load rows, and a row keeps its origin](load.md)
 - [The size of a purge](purge-size-estimates.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
