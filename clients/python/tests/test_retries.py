@@ -279,11 +279,10 @@ def test_failed_rerun_of_a_named_purge_reports_the_cutoff_of_its_claim(client: C
     assert cutoffs == [client.delete_range(span, name="rerun-cutoff").cutoff] * 2
 
 
-def test_timestamp_far_ahead_of_the_clocks_does_not_hide_lower_ones(proxy: Proxy, proxied: Client) -> None:
-    proxied._connection._observe_timestamp(time.time_ns() + 86_400 * 10**9)
-    first = proxied.put(b"far-ahead/1", b"")
-    proxied.put(b"far-ahead/2", b"")
-    assert proxy.writes[-1].after_timestamp == first.commit_timestamp
+def test_write_is_refused_after_a_timestamp_that_the_cluster_never_issued(client: Client) -> None:
+    client._connection.binding.observe_timestamp(time.time_ns() + 86_400 * 10**9)
+    with pytest.raises(tidemark.InvalidArgumentError, match=r"after_timestamp .* is in the future"):
+        client.put(b"far-ahead/1", b"")
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from tidemark._endpoint import load_credentials
 from tidemark._errors import (
     BelowGCThresholdError,
     ClosedError,
+    ClusterReplacedError,
     CutoffTimeoutError,
     DiskFullError,
     InvalidArgumentError,
@@ -17,6 +18,7 @@ from tidemark._errors import (
     PreconditionFailedError,
     SealedError,
     TidemarkError,
+    TwoSuccessorsError,
     UnavailableError,
 )
 from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
@@ -31,6 +33,7 @@ __all__ = [
     "BelowGCThresholdError",
     "Client",
     "ClosedError",
+    "ClusterReplacedError",
     "CutoffTimeoutError",
     "DiskFullError",
     "InvalidArgumentError",
@@ -47,6 +50,7 @@ __all__ = [
     "SealedError",
     "Span",
     "TidemarkError",
+    "TwoSuccessorsError",
     "UnavailableError",
     "Usage",
     "WriteResult",

@@ -14,9 +14,11 @@ import grpc
 from google.protobuf.message import Message
 
 from tidemark._batch import Batch
+from tidemark._binding import Binding
 from tidemark._connection import Connection, Response
 from tidemark._errors import (
     BelowGCThresholdError,
+    ClusterReplacedError,
     CutoffTimeoutError,
     DiskFullError,
     InvalidArgumentError,
@@ -74,7 +76,7 @@ class Client:
     ) -> None:
         """Connect to endpoints, the host:port of one or more nodes.
 
-        Only nodes of cluster_id serve calls; the default is the cluster that answers now.
+        Only nodes of cluster_id or its successors serve calls; the default is the cluster that answers now.
         timeout limits each call or page, retries included, and cutoff_timeout the wait for a default cutoff. Both are seconds.
         """
         if isinstance(endpoints, str) or not endpoints:
@@ -88,7 +90,7 @@ class Client:
             0 if isinstance(cluster_id, EllipsisType) else check_positive_integer("cluster_id", cluster_id, 64),
         )
         try:
-            self._connection.find_cluster(Retry(timeout))
+            self._connection.find_cluster(Retry(timeout, self._connection.binding))
         except BaseException:
             self.close()
             raise
@@ -105,8 +107,8 @@ class Client:
 
     @property
     def cluster_id(self) -> int:
-        """The cluster to which every call is bound."""
-        return self._connection.cluster_id
+        """The cluster to which new calls are bound. It changes when the client follows a successor."""
+        return self._connection.binding.cluster_id
 
     def put(self, key: Key, value: bytes) -> WriteResult:
         """Store value under key."""
@@ -140,14 +142,14 @@ class Client:
 
     def _write_batch(self, batch: Batch, start_time: float) -> WriteResult:
         """start_time is the time.monotonic at which the caller's call began."""
-        retry = Retry(self._timeout)
+        retry = Retry(self._timeout, self._connection.binding)
         self._connection.check_open()
         request = copy.deepcopy(check_type("batch", batch, Batch)._request)
         _check_batch_size(request)
         claimed_cutoff: int | None = None
         try:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
-                self._set_default_cutoff(request, start_time)
+                self._set_default_cutoff(request, start_time, retry.binding)
             if request.purge.name:
                 request.purge.run_id, request.purge.claims_only = secrets.randbits(64) | 1, not request.purge.seal
             while True:
@@ -174,6 +176,7 @@ class Client:
             ):  # A refused call has changed nothing.
                 message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff"
                 error = UnavailableError(f"{message}: {failure}")
+            retry.binding.check_current()  # That error has no cutoff, which the caller could pass to the successor.
             error.cutoff = claimed_cutoff or request.cutoff or None
             raise error from None
 
@@ -185,11 +188,11 @@ class Client:
             return True
         return False
 
-    def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float) -> None:
+    def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float, binding: Binding) -> None:
         if request.purge.name:
             request.purge.requires_claim, request.purge.cutoff_argument = True, "default"
         try:
-            request.cutoff = self._connection.fetch_cutoff(request.range_deletes, start_time, self._cutoff_timeout)
+            request.cutoff = self._connection.fetch_cutoff(request.range_deletes, start_time, self._cutoff_timeout, binding)
         except CutoffTimeoutError:
             # A rerun of a named write needs no cutoff, because it has that of the first run.
             if not request.purge.requires_claim:
@@ -198,7 +201,9 @@ class Client:
     def get_timestamp(self, *spans: Span) -> int:
         """Return a cutoff at or above every write acknowledged in spans, or raise CutoffTimeoutError."""
         start_time = time.monotonic()
-        return self._connection.fetch_cutoff([encode_span(span) for span in spans], start_time, self._cutoff_timeout)
+        return self._connection.fetch_cutoff(
+            [encode_span(span) for span in spans], start_time, self._cutoff_timeout, self._connection.binding
+        )
 
     def get(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Row | None:
         """Return the row of key, or None if it is absent. By default the read sees every write acknowledged earlier."""
@@ -229,9 +234,9 @@ class Client:
         request = kv_pb2.ScanRequest(
             span=encode_span(span), count_only=True, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp)
         )
-        row_count = 0
+        row_count, binding = 0, self._connection.binding
         while True:
-            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
+            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse, binding)
             row_count += response.row_count
             if not response.HasField("remaining_span"):
                 return row_count
@@ -257,6 +262,21 @@ class Client:
 
         With strict, a latest read of several shards returns the rows of one instant, and times out if they keep changing.
         """
+        return self._scan_page(
+            self._connection.binding, span, limit=limit, reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
+        )
+
+    def _scan_page(
+        self,
+        binding: Binding,
+        span: Span,
+        *,
+        limit: int,
+        reverse: bool,
+        keys_only: bool,
+        read_timestamp: int | datetime | None,
+        strict: bool,
+    ) -> Page:
         request = kv_pb2.ScanRequest(
             span=encode_span(span),
             limit=check_positive_integer("limit", limit, 32),
@@ -268,7 +288,7 @@ class Client:
         rows: list[Row] = []
         byte_count = 0
         while True:  # Behind many deleted rows, a response can be short or empty.
-            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
+            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse, binding)
             rows += [Row(row.key, row.value, row.timestamp) for row in response.rows]
             byte_count += response.ByteSize()
             if not response.HasField("remaining_span"):
@@ -290,10 +310,17 @@ class Client:
     ) -> Iterator[Row]:
         """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
+        binding = self._connection.binding
 
         def read_page(span: Span, remaining_count: int, read_timestamp: int | datetime | None) -> Page:
-            return self.scan_page(
-                span, limit=min(remaining_count, 1000), reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
+            return self._scan_page(
+                binding,
+                span,
+                limit=min(remaining_count, 1000),
+                reverse=reverse,
+                keys_only=keys_only,
+                read_timestamp=read_timestamp,
+                strict=strict,
             )
 
         def iterate_rows(page: Page, remaining_count: int) -> Iterator[Row]:
@@ -324,8 +351,9 @@ class Client:
             committed_after=_encode_optional_timestamp("committed_after", committed_after),
             wait_for_receipts=True,
         )
+        binding = self._connection.binding
         while True:
-            response = self._read_message("Purges/ListPurges", request, purges_pb2.ListPurgesResponse)
+            response = self._read_message("Purges/ListPurges", request, purges_pb2.ListPurgesResponse, binding)
             yield from response.purges
             if not response.next_page_token:
                 return
@@ -335,15 +363,19 @@ class Client:
         """Return the receipt once no file of any node holds a covered version. Raise TimeoutError after timeout seconds."""
         request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id))
         deadline = time.monotonic() + check_seconds("timeout", timeout, math.inf)
+        binding = self._connection.binding
         while (remaining := deadline - time.monotonic()) > 0:
             with suppress(UnavailableError, OverloadedError):
-                purge = self._connection.call_method("Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining)))
+                purge = self._connection.call_method(
+                    "Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining), binding)
+                )
                 if purge.state == purges_pb2.PURGE_STATE_ERASED:
                     return purge
                 if purge.state == purges_pb2.PURGE_STATE_GIVEN_UP:
                     raise PreconditionFailedError(f"a recovery may have given up purge {purge_id}; repeat it")
                 if purge.state == purges_pb2.PURGE_STATE_UNDONE:
                     raise PreconditionFailedError(f"purge {purge_id} was undone")
+            binding.check_current()
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 
@@ -361,7 +393,7 @@ class Client:
     def _change_seal(self, method: str, span: Span) -> int:
         request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
         request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
-        retry = Retry(self._timeout)
+        retry = Retry(self._timeout, self._connection.binding)
         try:
             while True:
                 request.fence.CopyFrom(self._fetch_fence([request.span], retry))
@@ -369,7 +401,7 @@ class Client:
                     return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
         except TidemarkError as failure:
             # An attempt that fails and is repeated may have been applied.
-            if not retry.has_retryable_failure:
+            if not retry.has_retryable_failure or isinstance(failure, ClusterReplacedError):
                 raise
             kind = UnfinishedChangeError if isinstance(failure, UnavailableError) else OutcomeUnknownError
             raise kind(f"the change may have been applied: {failure}") from None
@@ -377,14 +409,15 @@ class Client:
     def _fetch_fence(self, spans: Iterable[kv_pb2.Span], retry: Retry) -> kv_pb2.Fence:
         """Return the fence that keeps a delayed attempt from undoing a later change of the seals of spans."""
         request = purges_pb2.GetFenceRequest(seal_spans=spans)
-        return self._connection.call_method("Purges/GetFence", request, kv_pb2.Fence, Retry(retry.get_remaining_seconds()))
+        return self._connection.call_method("Purges/GetFence", request, kv_pb2.Fence, Retry(retry.get_remaining_seconds(), retry.binding))
 
     def list_seals(self, span: Span) -> list[Span]:
         """Return the sealed keys of span, as sorted spans that neither overlap nor touch."""
         request = purges_pb2.ListSealsRequest(span=encode_span(span))
         seals: list[kv_pb2.Span] = []
+        binding = self._connection.binding
         while True:
-            page = self._read_message("Purges/ListSeals", request, purges_pb2.ListSealsResponse)
+            page = self._read_message("Purges/ListSeals", request, purges_pb2.ListSealsResponse, binding)
             if seals and page.seals and seals[-1].end == page.seals[0].start:
                 page.seals[0].start, page.seals[0].unbounded_start = seals[-1].start, seals[-1].unbounded_start
                 seals.pop()
@@ -393,8 +426,9 @@ class Client:
                 return [decode_span(seal) for seal in seals]
             request.span.CopyFrom(page.remaining_span)
 
-    def _read_message(self, method: str, request: Message, response_type: type[Response]) -> Response:
-        return self._connection.call_method(method, request, response_type, Retry(self._timeout))
+    def _read_message(self, method: str, request: Message, response_type: type[Response], binding: Binding | None = None) -> Response:
+        """binding is that of the earlier requests of the same call."""
+        return self._connection.call_method(method, request, response_type, Retry(self._timeout, binding or self._connection.binding))
 
 
 def _encode_optional_timestamp(parameter: str, value: int | datetime | None) -> int:

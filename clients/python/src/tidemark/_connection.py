@@ -15,8 +15,9 @@ import grpc
 from google.protobuf.message import Message
 from grpc_status import rpc_status
 
+from tidemark._binding import Ancestry, Binding, select_latest
 from tidemark._endpoint import Endpoint
-from tidemark._errors import ClosedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError
+from tidemark._errors import ClosedError, ClusterReplacedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError, TwoSuccessorsError
 from tidemark._retry import AttemptError, Retry
 from tidemark.proto import kv_pb2, purges_pb2
 
@@ -33,6 +34,7 @@ _CLUSTER_CHECK_SECONDS = 1.0
 _MIN_REPEAT_SECONDS, _MAX_REPEAT_SECONDS = 0.005, 0.5
 # A request for the routes of one key, which a node answers from its memory.
 _PROBE_REQUEST = kv_pb2.GetRoutesRequest(span=kv_pb2.Span(start=b"\x00", end=b"\x00\x00"))
+_CLUSTER_MISMATCH = "the address belongs to cluster"
 _STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
@@ -44,11 +46,6 @@ _STATUS_CODES = {
 _open_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
 
-def _get_timestamp_limit() -> int:
-    """Return the timestamp above which the nodes ignore an after_timestamp. They accept a client whose clock is 10 minutes behind."""
-    return time.time_ns() + 20 * 60 * 10**9
-
-
 def _check_api_version(routes: kv_pb2.GetRoutesResponse) -> None:
     """Refuse a node that would ignore fields of this client's requests."""
     if routes.api_version < API_VERSION:
@@ -56,6 +53,10 @@ def _check_api_version(routes: kv_pb2.GetRoutesResponse) -> None:
             f"node {routes.node_id} has API version {routes.api_version}, expected at least {API_VERSION}; "
             "upgrade the nodes before the clients"
         )
+
+
+def _make_metadata(cluster_id: int) -> list[tuple[str, str]]:
+    return [("tidemark-cluster-id", str(cluster_id))]
 
 
 def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptError:
@@ -77,14 +78,13 @@ class Connection:
 
     def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
         self._process_id = os.getpid()
-        # The highest commit or read timestamp of any response, and the highest that was not above _get_timestamp_limit.
-        self._highest_timestamp, self._highest_usable_timestamp, self._timestamp_lock = 0, 0, threading.Lock()
         if any(connection._process_id != self._process_id for connection in list(_open_connections)):
             raise ClosedError(
                 "gRPC does not work in a process that was forked while a Client was open; "
                 "fork before the first Client, or use the start method 'spawn' or 'forkserver'"
             )
-        self.cluster_id = cluster_id
+        # The binding of new calls.
+        self.binding, self._binding_lock = Binding((cluster_id,)), threading.Lock()
         self._addresses = list(addresses)
         self._endpoints = [Endpoint(address, credentials) for address in addresses]
         self._preferred_index = random.randrange(len(addresses))
@@ -106,39 +106,40 @@ class Connection:
             raise ClosedError(f"the client belongs to process {self._process_id} and cannot be used after a fork")
 
     def find_cluster(self, retry: Retry) -> None:
-        """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters, or if one is too old."""
-        addresses_by_cluster: dict[int, str] = {}
+        """Bind to the latest successor. Raise InvalidArgumentError if the endpoints do not determine one cluster, or if it is too old."""
+        expected_id = self.binding.cluster_id
         timeout = _CLUSTER_CHECK_SECONDS
         while True:
             check_deadline = time.monotonic() + min(timeout, retry.get_remaining_seconds() / 2)
             for endpoint in self._endpoints:
                 endpoint.wait_for_certificate_check(check_deadline - time.monotonic())
-            failure = AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"no response from {', '.join(self._addresses)}")
-            results = self._call_concurrently("KeyValue/GetRoutes", _PROBE_REQUEST, min(timeout, retry.get_remaining_seconds()), 0)
-            for index, result in results:
-                if isinstance(result, bytes):
-                    routes = kv_pb2.GetRoutesResponse.FromString(result)
-                    _check_api_version(routes)
-                    addresses_by_cluster[routes.cluster_id] = self._addresses[index]
-                    self._preferred_index = index
-                elif not failure.is_final:
-                    failure = result
-            if len(addresses_by_cluster) > 1:
+            ancestries, failure = self._fetch_ancestries(min(timeout, retry.get_remaining_seconds()))
+            if not expected_id and len({ancestry[0] for ancestry in ancestries.values()}) > 1:
+                addresses_by_cluster = {ancestry[-1]: self._addresses[index] for index, ancestry in ancestries.items()}
                 raise InvalidArgumentError(f"the endpoints name several clusters: {addresses_by_cluster}")
-            if addresses_by_cluster:
-                (self.cluster_id,) = addresses_by_cluster
-                return
+            for index, ancestry in ancestries.items():
+                if select_latest((expected_id or ancestry[0],), ancestries.values()) == ancestry:
+                    self.binding, self._preferred_index = Binding(ancestry), index
+                    return
+                if not failure.is_final:
+                    failure = AttemptError(
+                        kv_pb2.ERROR_CODE_UNAVAILABLE, f"{_CLUSTER_MISMATCH} {ancestry[-1]}, expected cluster {expected_id}"
+                    )
             retry.wait_after_failure(failure)
             timeout *= 2
 
-    def fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, timeout: float) -> int:
+    def fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, timeout: float, binding: Binding) -> int:
         """Return a cutoff that arrived within timeout of start_time, a value of time.monotonic."""
+        binding.check_current()
         deadline, reason = start_time + timeout, "no response"
         request = kv_pb2.GetTimestampRequest(spans=spans, cutoff_timeout_nanoseconds=max(int(timeout * 1e9), 1))
-        results = self._call_concurrently("KeyValue/GetTimestamp", request, deadline - time.monotonic(), timeout / 10, repeats=True)
+        results = self._call_concurrently(
+            "KeyValue/GetTimestamp", request, deadline - time.monotonic(), timeout / 10, cluster_id=binding.cluster_id, repeats=True
+        )
         with closing(results):
             for index, result in results:
                 if isinstance(result, AttemptError):
+                    self._check_for_successor(binding, index, result, deadline - time.monotonic())
                     if result.is_final and result.code != kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT:
                         raise result.to_public_error()
                     reason = str(result)
@@ -153,8 +154,7 @@ class Connection:
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
         """Send request until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
         if isinstance(request, kv_pb2.WriteRequest):
-            highest = self._highest_timestamp
-            request.after_timestamp = highest if highest <= _get_timestamp_limit() else self._highest_usable_timestamp
+            request.after_timestamp = retry.binding.highest_timestamp
         encoded = request.SerializeToString()
         if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
@@ -162,12 +162,15 @@ class Connection:
         index, timeout_count = self._preferred_index, 0
         while True:
             self.check_open()
+            retry.binding.check_current()
             if timeout > first_timeout and len(self._endpoints) > 1:  # Only an endpoint that responds gets a long attempt.
                 index = self._find_responsive_endpoint(retry)
             endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
                 invoke = endpoint.get_method(method)
-                response = invoke(encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=self._get_metadata())
+                response = invoke(
+                    encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=_make_metadata(retry.binding.cluster_id)
+                )
             except ValueError as error:
                 failure = self._describe_unsent_attempt(endpoint, error)
             except grpc.RpcError as error:
@@ -176,9 +179,10 @@ class Connection:
                 failure = _decode_failure(endpoint, error)
             else:
                 if response is not None:
+                    retry.binding.check_current()
                     self._preferred_index = index
                     result = response_type.FromString(response)
-                    self._observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
+                    retry.binding.observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
                     return result
                 failure = _decode_failure(endpoint, None)
             if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.
@@ -186,6 +190,7 @@ class Connection:
                 # The second endpoint also gets first_timeout, because two nodes may be paused.
                 if timeout_count > 1 or len(self._endpoints) == 1:
                     timeout = first_timeout * 2**timeout_count
+            self._check_for_successor(retry.binding, index, failure, retry.get_remaining_seconds())
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
             # Any retryable failure of a change of seals may follow its commit.
             may_have_applied = retry.has_retryable_failure if isinstance(request, purges_pb2.SealRequest) else retry.may_have_applied
@@ -210,23 +215,54 @@ class Connection:
         while True:
             reason = f"no response from {', '.join(self._addresses)}"
             results = self._call_concurrently(
-                "KeyValue/GetRoutes", _PROBE_REQUEST, retry.get_remaining_seconds(), _ATTEMPT_SECONDS, repeats=True
+                "KeyValue/GetRoutes",
+                _PROBE_REQUEST,
+                retry.get_remaining_seconds(),
+                _ATTEMPT_SECONDS,
+                cluster_id=retry.binding.cluster_id,
+                repeats=True,
             )
             with closing(results):
                 for index, result in results:
                     # An error of the node itself is left for the next attempt to report.
                     if isinstance(result, bytes) or result.code not in (kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_UNAVAILABLE):
                         return index
+                    self._check_for_successor(retry.binding, index, result, retry.get_remaining_seconds())
                     reason = str(result)
             retry.wait_after_failure(AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, reason))
 
-    def _observe_timestamp(self, timestamp: int) -> None:
-        with self._timestamp_lock:
-            self._highest_timestamp = max(self._highest_timestamp, timestamp)
-            limit = _get_timestamp_limit()
-            self._highest_usable_timestamp = max(
-                (value for value in (self._highest_usable_timestamp, timestamp) if value <= limit), default=0
-            )
+    def _check_for_successor(self, binding: Binding, index: int, failure: AttemptError, timeout: float) -> None:
+        """Follow a successor if failure, from the endpoint with index, reveals one. Raise ClusterReplacedError if binding has ended."""
+        if _CLUSTER_MISMATCH in str(failure) and binding.end_cause is None:
+            timeout = min(timeout / 2, _CLUSTER_CHECK_SECONDS)
+            ancestries = list(self._fetch_ancestries(timeout, index)[0].values())
+            try:
+                if select_latest(binding.ancestry, ancestries) != binding.ancestry:
+                    ancestries += self._fetch_ancestries(timeout)[0].values()  # Another endpoint may have a second successor.
+                    latest = select_latest(binding.ancestry, ancestries)
+                    message = f"a recovery has replaced the cluster: cluster {latest[-1]} is the successor of cluster {binding.cluster_id}"
+                    self._end_binding(binding, ClusterReplacedError(message), Binding(latest))
+            except TwoSuccessorsError as conflict:
+                self._end_binding(binding, conflict, binding)
+        binding.check_current()
+
+    def _end_binding(self, binding: Binding, cause: ClusterReplacedError, next_binding: Binding) -> None:
+        with self._binding_lock:
+            if binding.end_cause is None:
+                self.binding, binding.end_cause = next_binding, cause
+
+    def _fetch_ancestries(self, timeout: float, only_index: int | None = None) -> tuple[dict[int, Ancestry], AttemptError]:
+        """Return the ancestry of whichever cluster answers at each endpoint's index, and the failure to report if none does."""
+        ancestries, failure = {}, AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"no response from {', '.join(self._addresses)}")
+        for index, result in self._call_concurrently("KeyValue/GetRoutes", _PROBE_REQUEST, timeout, 0, cluster_id=0, only_index=only_index):
+            if isinstance(result, bytes):
+                routes = kv_pb2.GetRoutesResponse.FromString(result)
+                ancestries[index] = (*routes.predecessor_cluster_ids, routes.cluster_id)
+                if self.binding.cluster_id in (0, *ancestries[index]):
+                    _check_api_version(routes)
+            elif not failure.is_final:
+                failure = result
+        return ancestries, failure
 
     def _describe_unsent_attempt(self, endpoint: Endpoint, error: ValueError) -> AttemptError:
         """error says that the channel is closed, or does not exist yet."""
@@ -234,11 +270,16 @@ class Connection:
         endpoint.start_certificate_check()
         return AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"{endpoint.address}: {error}")
 
-    def _get_metadata(self) -> list[tuple[str, str]]:
-        return [("tidemark-cluster-id", str(self.cluster_id))]
-
     def _call_concurrently(
-        self, method: str, request: Message, timeout: float, hedge_delay: float, *, repeats: bool = False
+        self,
+        method: str,
+        request: Message,
+        timeout: float,
+        hedge_delay: float,
+        *,
+        cluster_id: int,
+        repeats: bool = False,
+        only_index: int | None = None,
     ) -> Generator[tuple[int, bytes | AttemptError], None, None]:
         """Call each endpoint, and yield its index and result. The next call starts after a result or hedge_delay.
 
@@ -248,8 +289,9 @@ class Connection:
         start_time = hedge_time = time.monotonic()
         encoded = request.SerializeToString()
         first_index, endpoint_count = self._preferred_index, len(self._endpoints)
+        indexes = [(first_index + offset) % endpoint_count for offset in range(endpoint_count)] if only_index is None else [only_index]
         # The index of each endpoint that is yet to be called, and the earliest time of that call.
-        unsent = deque(((first_index + offset) % endpoint_count, start_time) for offset in range(endpoint_count))
+        unsent = deque((index, start_time) for index in indexes)
         pending: dict[grpc.Future, int] = {}
         completed: queue.SimpleQueue[grpc.Future] = queue.SimpleQueue()
         result: bytes | AttemptError
@@ -259,7 +301,11 @@ class Connection:
                 if delay <= 0:
                     index, _ = unsent.popleft()
                     try:
-                        future = self._endpoints[index].get_method(method).future(encoded, timeout=remaining, metadata=self._get_metadata())
+                        future = (
+                            self._endpoints[index]
+                            .get_method(method)
+                            .future(encoded, timeout=remaining, metadata=_make_metadata(cluster_id))
+                        )
                     except ValueError as unsent_error:
                         result = self._describe_unsent_attempt(self._endpoints[index], unsent_error)
                     else:

@@ -42,6 +42,14 @@ class UnfinishedChangeError(OutcomeUnknownError, UnavailableError):
     """A change of seals reached its timeout, and any part of its span may have changed."""
 
 
+class ClusterReplacedError(OutcomeUnknownError, UnavailableError):
+    """A recovery founded a successor of the call's cluster, which may lack that cluster's last writes. Later calls go to the successor."""
+
+
+class TwoSuccessorsError(ClusterReplacedError):
+    """Two recoveries have continued one cluster. Every further call of the client fails."""
+
+
 class OverloadedError(TidemarkError):
     """A queue of the cluster stayed full until the timeout."""
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from tidemark import _errors
+from tidemark._binding import Binding
 from tidemark.proto import kv_pb2
 
 _FINAL_ERRORS: dict[int, type[_errors.TidemarkError]] = {
@@ -49,7 +50,8 @@ class AttemptError(Exception):
 class Retry:
     """The retry state of one call."""
 
-    def __init__(self, timeout: float) -> None:
+    def __init__(self, timeout: float, binding: Binding) -> None:
+        self.binding = binding
         self.may_have_applied = False
         self.has_retryable_failure = False
         # Set after a failure that can follow the claim of a purge's name.
