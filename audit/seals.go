@@ -36,7 +36,7 @@ func (run *auditRun) recordSeal() {
 	writers.Wait()
 	purge.unsealStartTime = run.record.getTime()
 	for _, sealed := range convertSpans(purge.rangeDeletes...) {
-		request := &pb.SealRequest{Span: sealed, Id: newRequestID(), Fence: run.fetchSealFence(sealed)}
+		request := &pb.SealRequest{Span: sealed, RemovesAll: true, Id: newRequestID(), Fence: run.fetchSealFence(sealed)}
 		err := run.retryUntilSuccess(callTimeout, func() error {
 			ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
 			defer cancel()

@@ -49,7 +49,7 @@ func TestChangeKeepsItsFenceUntilThatIsStale(t *testing.T) {
 		invoke  func(context.Context, *Client) error
 	}{
 		{&pb.SealRequest{}, func(ctx context.Context, client *Client) error { _, err := client.CreateSeal(ctx, span); return err }},
-		{&pb.SealRequest{}, func(ctx context.Context, client *Client) error { return client.RemoveSeal(ctx, span) }},
+		{&pb.SealRequest{}, func(ctx context.Context, client *Client) error { return client.RemoveSeal(ctx, "name", span) }},
 		{&pb.CreateHoldRequest{}, func(ctx context.Context, client *Client) error {
 			_, err := client.CreateHold(ctx, "a", span)
 			return err
@@ -114,7 +114,7 @@ func TestExpiredChangeOfSealsTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplie
 				return &pb.Error{Code: pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, Timestamp: required}
 			}
 			return stream.SendMsg(&pb.SealResponse{})
-		}).dial(t).RemoveSeal(t.Context(), NewPrefixSpan([]byte("t/")))
+		}).dial(t).RemoveSeal(t.Context(), "name", NewPrefixSpan([]byte("t/")))
 		if losesFirstAnswer {
 			require.ErrorIs(t, err, ErrOutcomeUnknown)
 		} else {

@@ -158,7 +158,7 @@ func TestRefusalAfterALostAnswerLeavesAChangeUnknown(t *testing.T) {
 	span := NewPrefixSpan([]byte("t/"))
 	for name, change := range map[string]func(context.Context, *Client) error{
 		"CreateSeal": func(ctx context.Context, client *Client) error { _, err := client.CreateSeal(ctx, span); return err },
-		"RemoveSeal": func(ctx context.Context, client *Client) error { return client.RemoveSeal(ctx, span) },
+		"RemoveSeal": func(ctx context.Context, client *Client) error { return client.RemoveSeal(ctx, "name", span) },
 		"CreateHold": func(ctx context.Context, client *Client) error {
 			_, err := client.CreateHold(ctx, "a", span)
 			return err

@@ -759,7 +759,9 @@ type SealChange struct {
 	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	IsRemoval bool                   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
 	// The write fails with STALE_FENCE if an opposite change of one of its keys may have been logged above this timestamp.
-	Fence         uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// If empty, a removal ends every seal. Only creations of format versions up to 5 lack it.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *SealChange) GetFence() uint64 {
 	return 0
 }
 
+func (x *SealChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // PurgeOptions describes the deletes of one write.
 type PurgeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -850,7 +859,9 @@ type PurgeOptions struct {
 	// For a named write: a random number that all requests of one run share. A run frees only its own claim.
 	RunId uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The receipt lists the write's point deletes. The server sets it; only log entries of format versions 1 to 5 lack it.
-	ListsKeys     bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
+	ListsKeys bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
+	// With seal: the seal's name, which is the purge's. Empty stands for the purge's ID. Only nodes set it.
+	SealName      *string `protobuf:"bytes,30,opt,name=seal_name,json=sealName,proto3,oneof" json:"seal_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +985,13 @@ func (x *PurgeOptions) GetListsKeys() bool {
 		return x.ListsKeys
 	}
 	return false
+}
+
+func (x *PurgeOptions) GetSealName() string {
+	if x != nil && x.SealName != nil {
+		return *x.SealName
+	}
+	return ""
 }
 
 type WriteResponse struct {
@@ -2850,13 +2868,14 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rhome_position\x18\b \x01(\rR\fhomePosition\x12'\n" +
 	"\x0fafter_timestamp\x18\t \x01(\x06R\x0eafterTimestamp\x128\n" +
 	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
-	"sealChange\"h\n" +
+	"sealChange\"|\n" +
 	"\n" +
 	"SealChange\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xcc\x03\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xfc\x03\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2875,7 +2894,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\x12\x15\n" +
 	"\x06run_id\x18\x10 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
-	"lists_keys\x18\x14 \x01(\bR\tlistsKeys\"\x8e\x01\n" +
+	"lists_keys\x18\x14 \x01(\bR\tlistsKeys\x12 \n" +
+	"\tseal_name\x18\x1e \x01(\tH\x00R\bsealName\x88\x01\x01B\f\n" +
+	"\n" +
+	"_seal_name\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
@@ -3176,6 +3198,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 	if File_api_tidemarkpb_kv_proto != nil {
 		return
 	}
+	file_api_tidemarkpb_kv_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

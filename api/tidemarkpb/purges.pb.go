@@ -1276,8 +1276,12 @@ type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The same in every attempt of a call. Once one has succeeded, no other changes anything.
-	Id            *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Fence         *Fence     `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Id    *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Fence *Fence     `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Up to 256 bytes. Without one, CreateSeal chooses a unique name. RemoveSeal needs either name or removes_all.
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// For RemoveSeal: end every seal in the span, including those that earlier releases stored without a name.
+	RemovesAll    bool `protobuf:"varint,5,opt,name=removes_all,json=removesAll,proto3" json:"removes_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,10 +1337,26 @@ func (x *SealRequest) GetFence() *Fence {
 	return nil
 }
 
+func (x *SealRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SealRequest) GetRemovesAll() bool {
+	if x != nil {
+		return x.RemovesAll
+	}
+	return false
+}
+
 type SealResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// After CreateSeal, no put in the span commits above this timestamp until it is unsealed.
-	Timestamp     uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// From CreateSeal: the seal's name.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1398,67 @@ func (x *SealResponse) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *SealResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// NamedSeal is a span of one seal. Seals with different names may overlap.
+type NamedSeal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if an earlier release has stored the seal.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Span          *Span  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedSeal) Reset() {
+	*x = NamedSeal{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedSeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedSeal) ProtoMessage() {}
+
+func (x *NamedSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedSeal.ProtoReflect.Descriptor instead.
+func (*NamedSeal) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NamedSeal) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedSeal) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 type ListSealsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -1387,7 +1468,7 @@ type ListSealsRequest struct {
 
 func (x *ListSealsRequest) Reset() {
 	*x = ListSealsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1480,7 @@ func (x *ListSealsRequest) String() string {
 func (*ListSealsRequest) ProtoMessage() {}
 
 func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1493,7 @@ func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsRequest.ProtoReflect.Descriptor instead.
 func (*ListSealsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSealsRequest) GetSpan() *Span {
@@ -1428,13 +1509,15 @@ type ListSealsResponse struct {
 	Seals []*Span `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The part of the span that this page, which may be empty, did not read. Unset after the last page.
 	RemainingSpan *Span `protobuf:"bytes,2,opt,name=remaining_span,json=remainingSpan,proto3" json:"remaining_span,omitempty"`
+	// The same keys as seals, for each name. Any of them may continue on the next page.
+	NamedSeals    []*NamedSeal `protobuf:"bytes,3,rep,name=named_seals,json=namedSeals,proto3" json:"named_seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSealsResponse) Reset() {
 	*x = ListSealsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1529,7 @@ func (x *ListSealsResponse) String() string {
 func (*ListSealsResponse) ProtoMessage() {}
 
 func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1542,7 @@ func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSealsResponse) GetSeals() []*Span {
@@ -1472,6 +1555,13 @@ func (x *ListSealsResponse) GetSeals() []*Span {
 func (x *ListSealsResponse) GetRemainingSpan() *Span {
 	if x != nil {
 		return x.RemainingSpan
+	}
+	return nil
+}
+
+func (x *ListSealsResponse) GetNamedSeals() []*NamedSeal {
+	if x != nil {
+		return x.NamedSeals
 	}
 	return nil
 }
@@ -1490,7 +1580,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1592,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1605,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GCHold) GetId() string {
@@ -1564,7 +1654,7 @@ type PurgeSettings struct {
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1666,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1679,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -1642,7 +1732,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1744,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1757,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{23}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -1688,7 +1778,7 @@ type ChangePurgeSettingsRequest struct {
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1790,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1803,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -1853,18 +1943,27 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +
 	"\x0fGetFenceRequest\x120\n" +
 	"\n" +
-	"seal_spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"\x86\x01\n" +
+	"seal_spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"\xbb\x01\n" +
 	"\vSealRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12(\n" +
-	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\",\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1f\n" +
+	"\vremoves_all\x18\x05 \x01(\bR\n" +
+	"removesAll\"@\n" +
 	"\fSealResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"9\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"F\n" +
+	"\tNamedSeal\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"9\n" +
 	"\x10ListSealsRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"v\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xaf\x01\n" +
 	"\x11ListSealsResponse\x12'\n" +
 	"\x05seals\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x128\n" +
-	"\x0eremaining_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\"\x87\x01\n" +
+	"\x0eremaining_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x127\n" +
+	"\vnamed_seals\x18\x03 \x03(\v2\x16.tidemark.v1.NamedSealR\n" +
+	"namedSeals\"\x87\x01\n" +
 	"\x06GCHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x121\n" +
@@ -1936,7 +2035,7 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
 	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
@@ -1958,78 +2057,81 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*GetFenceRequest)(nil),            // 17: tidemark.v1.GetFenceRequest
 	(*SealRequest)(nil),                // 18: tidemark.v1.SealRequest
 	(*SealResponse)(nil),               // 19: tidemark.v1.SealResponse
-	(*ListSealsRequest)(nil),           // 20: tidemark.v1.ListSealsRequest
-	(*ListSealsResponse)(nil),          // 21: tidemark.v1.ListSealsResponse
-	(*GCHold)(nil),                     // 22: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 23: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 24: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 25: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 26: tidemark.v1.Span
-	(*PurgeOptions)(nil),               // 27: tidemark.v1.PurgeOptions
-	(*Mutation)(nil),                   // 28: tidemark.v1.Mutation
-	(*Precondition)(nil),               // 29: tidemark.v1.Precondition
-	(*Fence)(nil),                      // 30: tidemark.v1.Fence
-	(*RequestId)(nil),                  // 31: tidemark.v1.RequestId
+	(*NamedSeal)(nil),                  // 20: tidemark.v1.NamedSeal
+	(*ListSealsRequest)(nil),           // 21: tidemark.v1.ListSealsRequest
+	(*ListSealsResponse)(nil),          // 22: tidemark.v1.ListSealsResponse
+	(*GCHold)(nil),                     // 23: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 24: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 25: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 26: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 27: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 28: tidemark.v1.PurgeOptions
+	(*Mutation)(nil),                   // 29: tidemark.v1.Mutation
+	(*Precondition)(nil),               // 30: tidemark.v1.Precondition
+	(*Fence)(nil),                      // 31: tidemark.v1.Fence
+	(*RequestId)(nil),                  // 32: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	26, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	27, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
 	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
 	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	26, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	27, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	26, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	27, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	28, // 8: tidemark.v1.CheckPurgeRequest.mutations:type_name -> tidemark.v1.Mutation
-	29, // 9: tidemark.v1.CheckPurgeRequest.precondition:type_name -> tidemark.v1.Precondition
-	26, // 10: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	26, // 11: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
-	30, // 12: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
+	27, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	28, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	29, // 8: tidemark.v1.CheckPurgeRequest.mutations:type_name -> tidemark.v1.Mutation
+	30, // 9: tidemark.v1.CheckPurgeRequest.precondition:type_name -> tidemark.v1.Precondition
+	27, // 10: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	27, // 11: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	31, // 12: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
 	9,  // 13: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	30, // 14: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
-	26, // 15: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
+	31, // 14: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
+	27, // 15: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
 	15, // 16: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
 	14, // 17: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
-	26, // 18: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
-	26, // 19: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
-	31, // 20: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
-	30, // 21: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
-	26, // 22: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
-	26, // 23: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
-	26, // 24: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
-	22, // 25: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	30, // 26: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
-	4,  // 27: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 28: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 29: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	24, // 30: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	25, // 31: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 32: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 33: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 34: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	14, // 35: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
-	18, // 36: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
-	20, // 37: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
-	18, // 38: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
-	17, // 39: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
-	2,  // 40: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 41: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 42: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	23, // 43: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	23, // 44: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 45: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 46: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 47: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	16, // 48: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
-	19, // 49: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
-	21, // 50: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
-	19, // 51: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
-	30, // 52: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
-	40, // [40:53] is the sub-list for method output_type
-	27, // [27:40] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	27, // 18: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
+	27, // 19: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	32, // 20: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	31, // 21: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
+	27, // 22: tidemark.v1.NamedSeal.span:type_name -> tidemark.v1.Span
+	27, // 23: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	27, // 24: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	27, // 25: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	20, // 26: tidemark.v1.ListSealsResponse.named_seals:type_name -> tidemark.v1.NamedSeal
+	23, // 27: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	31, // 28: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
+	4,  // 29: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 30: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 31: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	25, // 32: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	26, // 33: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 34: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 35: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 36: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	14, // 37: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
+	18, // 38: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	21, // 39: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	18, // 40: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	17, // 41: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
+	2,  // 42: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 43: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 44: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	24, // 45: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	24, // 46: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 47: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 48: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 49: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	16, // 50: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
+	19, // 51: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	22, // 52: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	19, // 53: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	31, // 54: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
+	42, // [42:55] is the sub-list for method output_type
+	29, // [29:42] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -2044,7 +2146,7 @@ func file_api_tidemarkpb_purges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

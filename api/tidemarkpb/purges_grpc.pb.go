@@ -63,7 +63,7 @@ type PurgesClient interface {
 	CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 	// ListSeals returns one page of the sealed keys of a span.
 	ListSeals(ctx context.Context, in *ListSealsRequest, opts ...grpc.CallOption) (*ListSealsResponse, error)
-	// RemoveSeal unseals every key of the span. It applies to the whole span or to none of it.
+	// RemoveSeal ends the named seal within the span, on all of its keys or on none. A key that has another seal stays sealed.
 	RemoveSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
 	GetFence(ctx context.Context, in *GetFenceRequest, opts ...grpc.CallOption) (*Fence, error)
@@ -236,7 +236,7 @@ type PurgesServer interface {
 	CreateSeal(context.Context, *SealRequest) (*SealResponse, error)
 	// ListSeals returns one page of the sealed keys of a span.
 	ListSeals(context.Context, *ListSealsRequest) (*ListSealsResponse, error)
-	// RemoveSeal unseals every key of the span. It applies to the whole span or to none of it.
+	// RemoveSeal ends the named seal within the span, on all of its keys or on none. A key that has another seal stays sealed.
 	RemoveSeal(context.Context, *SealRequest) (*SealResponse, error)
 	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
 	GetFence(context.Context, *GetFenceRequest) (*Fence, error)

@@ -238,6 +238,8 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
 	case request.Purge.GetKeepsClaim() && (name == "" || request.Purge.Seal):
 		return newInvalidError("purge.keeps_claim is set, but needs purge.name and excludes purge.seal")
+	case request.Purge != nil && request.Purge.SealName != nil:
+		return newInvalidError("purge.seal_name is set, but a seal takes its name from purge.name")
 	case request.Purge.GetReleasesClaim() && !request.Purge.ClaimsOnly:
 		return newInvalidError("purge.releases_claim is set, but needs purge.claims_only")
 	case len(argument) > MaxPurgeNameBytes:

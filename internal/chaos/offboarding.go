@@ -74,7 +74,7 @@ func (harness *Harness) offboardTenant(trial int) (removedRowCount int) {
 			harness.ReportFailure("the offboarded tenant has %d rows at timestamp %d", len(read.Rows), read.Timestamp)
 		}
 	}
-	harness.RequireNoError(harness.Client.RemoveSeal(harness.Context, tenant), "remove the seal")
+	harness.RequireNoError(harness.Client.RemoveAllSeals(harness.Context, tenant), "remove the seal")
 	return session.checkHistory().RemovedRowCount
 }
 

@@ -74,6 +74,8 @@ type Write struct {
 	AfterTimestamp uint64
 	// SealsSpans marks a purge with a seal, and IsRefusedBySeal a write that failed as sealed. Only Check uses them.
 	SealsSpans, IsRefusedBySeal bool
+	// SealName is SealChange.Name for a purge with a seal.
+	SealName string
 	// HasFence is that of a SealChange, for a purge with a seal.
 	HasFence bool
 	// HasFailedPrecondition marks a write that failed because Precondition's key had the version FoundTimestamp,

@@ -10,6 +10,8 @@ type SealChange struct {
 	StartTime, EndTime time.Duration
 	Span               Span
 	IsRemoval          bool
+	// Name is empty in a removal of all seals, and may be empty in a creation whose name no removal has.
+	Name string
 	// Unless IsAcknowledged is set, the call may take effect at any later time. HasFence is set if it has ended and all
 	// of its attempts had a fence, so that it reverses no later call.
 	IsAcknowledged, HasFence bool
@@ -27,7 +29,7 @@ func (checker *Checker) checkSeals(history History) {
 		for _, span := range write.RangeDeletes {
 			if write.SealsSpans && write.Outcome != OutcomeNotApplied {
 				changes = append(changes, SealChange{
-					StartTime: write.StartTime, EndTime: write.EndTime, Span: span, Timestamp: write.Cutoff,
+					StartTime: write.StartTime, EndTime: write.EndTime, Span: span, Name: write.SealName, Timestamp: write.Cutoff,
 					IsAcknowledged: write.Outcome == OutcomeAcknowledged, HasFence: write.HasFence,
 				})
 			}
@@ -66,7 +68,7 @@ func (checker *Checker) checkSeals(history History) {
 func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.Duration) bool {
 	sealsKey := !seal.IsRemoval && seal.IsAcknowledged && seal.Span.containsKey(key)
 	return sealsKey && !slices.ContainsFunc(changes, func(other SealChange) bool {
-		return other.unsealsKey(key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
+		return other.endsSeal(seal, key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
 	})
 }
 
@@ -74,7 +76,7 @@ func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.D
 func (changes sealHistory) mayBeSealed(key string, startTime, endTime time.Duration) bool {
 	return slices.ContainsFunc(changes, func(seal SealChange) bool {
 		endsSeal := func(other SealChange) bool {
-			return other.unsealsKey(key) && other.IsAcknowledged && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
+			return other.endsSeal(seal, key) && other.IsAcknowledged && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
 		}
 		return !seal.IsRemoval && seal.Span.containsKey(key) && seal.StartTime <= endTime && !slices.ContainsFunc(changes, endsSeal)
 	})
@@ -84,6 +86,6 @@ func (change SealChange) endsBefore(startTime time.Duration) bool {
 	return (change.IsAcknowledged || change.HasFence) && change.EndTime < startTime
 }
 
-func (change SealChange) unsealsKey(key string) bool {
-	return change.IsRemoval && change.Span.containsKey(key)
+func (change SealChange) endsSeal(seal SealChange, key string) bool {
+	return change.IsRemoval && (change.Name == "" || change.Name == seal.Name) && change.Span.containsKey(key)
 }

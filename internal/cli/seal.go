@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/spf13/cobra"
 
@@ -17,80 +19,109 @@ func newSealCommand(app *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "seal",
 		Short: "Refuse every put in a span",
-		Long: "Refuse every batch that puts a key of a span, until the seal is removed. Reads and deletes still work.\n" +
+		Long: "Refuse every batch that puts a key of a span, until all of its seals are removed. Reads and deletes still work.\n" +
 			"To seal a span and remove its rows, use \"delete-range --seal\".",
-		Example: "  tidemark seal create --prefix acme/\n  tidemark seal list\n  tidemark seal remove --prefix acme/",
+		Example: "  tidemark seal create --prefix acme/ --name freeze-acme\n  tidemark seal list\n  tidemark seal remove freeze-acme",
 	}
-	command.AddCommand(
-		newSealSubcommand(app, "create SPAN", "Seal a span, and wait for the puts that are in progress there", true, app.createSeal),
-		newSealSubcommand(app, "list [SPAN]", "List the sealed keys", false, app.listSeals),
-		newSealSubcommand(app, "remove SPAN", "Unseal every key of a span", true, app.removeSeal))
+	command.AddCommand(newSealCreateCommand(app), newSealListCommand(app), newSealRemoveCommand(app))
 	return command
 }
 
-func newSealSubcommand(app *app, usage, summary string, isChange bool, run func(context.Context, *client.Client, keyspan.Span) error,
-) *cobra.Command {
-	spans := spanFlags{requiresSeparator: isChange}
+// sealRecord is the JSON form of a seal. Only "seal create" sets Timestamp.
+type sealRecord struct {
+	Name      string           `json:"name"`
+	Span      spanRecord       `json:"span"`
+	State     string           `json:"state"`
+	Timestamp client.Timestamp `json:"timestamp,string,omitzero"`
+}
+
+func newSealCreateCommand(app *app) *cobra.Command {
+	const summary = "Seal a span, and wait for the puts that are in progress there"
+	spans, name := spanFlags{requiresSeparator: true}, ""
 	command := &cobra.Command{
-		Use: usage, Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			var span keyspan.Span
-			if isChange || !spans.isEmpty() {
-				if span, err = spans.getSpan(app); err != nil {
-					return err
-				}
-			}
-			cluster, err := app.dialClient(command.Context())
+		Use: "create SPAN", Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			span, err := spans.getSpan(app)
 			if err != nil {
 				return err
 			}
-			return run(command.Context(), cluster, span)
+			if !command.Flags().Changed("name") {
+				name = fmt.Sprintf("seal-%016x", rand.Uint64())
+			}
+			return app.createSeal(command.Context(), name, span)
+		},
+	}
+	spans.addTo(command)
+	command.Flags().StringVar(&name, "name", "", "the name by which the seal is removed (default: a unique one)")
+	return command
+}
+
+func (app *app) createSeal(ctx context.Context, name string, span keyspan.Span) error {
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return err
+	}
+	timestamp, err := cluster.CreateNamedSeal(ctx, name, toClientSpan(span))
+	if err != nil {
+		return fmt.Errorf("create the seal %.200q: %w", name, err)
+	}
+	return app.printResult(sealRecord{name, app.makeSpanRecord(pb.NewSpan(span)), "sealed", timestamp}, func(writer io.Writer) {
+		printRow(writer, "Sealed:", app.formatSpan(span))
+		printRow(writer, "Name:", formatLabel(name))
+		printRow(writer, "No put after:", formatTimestamp(timestamp))
+	})
+}
+
+// getOptionalSpan returns every key if flags select no span.
+func getOptionalSpan(app *app, flags *spanFlags) (keyspan.Span, error) {
+	if flags.isEmpty() {
+		return keyspan.Span{}, nil
+	}
+	return flags.getSpan(app)
+}
+
+func getSealSpan(seal client.Seal) keyspan.Span {
+	return keyspan.Span{Start: seal.Span.Start, End: seal.Span.End}
+}
+
+func newSealListCommand(app *app) *cobra.Command {
+	const summary = "List the seals"
+	var spans spanFlags
+	command := &cobra.Command{
+		Use: "list [SPAN]", Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			span, err := getOptionalSpan(app, &spans)
+			if err != nil {
+				return err
+			}
+			return app.listSeals(command.Context(), span)
 		},
 	}
 	spans.addTo(command)
 	return command
 }
 
-// sealRecord is the JSON form of a seal. Only "seal create" sets Timestamp.
-type sealRecord struct {
-	Span      spanRecord       `json:"span"`
-	State     string           `json:"state"`
-	Timestamp client.Timestamp `json:"timestamp,string,omitzero"`
-}
-
-func (app *app) createSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
-	timestamp, err := cluster.CreateSeal(ctx, toClientSpan(span))
+func (app *app) listSeals(ctx context.Context, span keyspan.Span) error {
+	cluster, err := app.dialClient(ctx)
 	if err != nil {
 		return err
 	}
-	return app.printResult(sealRecord{app.makeSpanRecord(pb.NewSpan(span)), "sealed", timestamp}, func(writer io.Writer) {
-		printRow(writer, "Sealed:", app.formatSpan(span))
-		printRow(writer, "No put after:", formatTimestamp(timestamp))
-	})
-}
-
-func (app *app) removeSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
-	if err := cluster.RemoveSeal(ctx, toClientSpan(span)); err != nil {
-		return err
-	}
-	return app.printResult(sealRecord{Span: app.makeSpanRecord(pb.NewSpan(span)), State: "removed"}, func(writer io.Writer) {
-		printRow(writer, "Unsealed:", app.formatSpan(span))
-	})
-}
-
-func (app *app) listSeals(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
-	seals, err := cluster.ListSeals(ctx, toClientSpan(span))
+	seals, err := cluster.ListNamedSeals(ctx, toClientSpan(span))
 	if err != nil {
 		return err
 	}
-	records := make([]sealRecord, len(seals))
-	for index, seal := range seals {
-		records[index] = sealRecord{Span: app.makeSpanRecord(pb.NewSpan(keyspan.Span{Start: seal.Start, End: seal.End})), State: "sealed"}
-	}
-	return app.printResult(map[string]any{"seals": records}, func(writer io.Writer) {
-		printRow(writer, "SEALED SPAN")
+	return app.printResult(map[string]any{"seals": app.makeSealRecords(seals)}, func(writer io.Writer) {
+		printRow(writer, "SEALED SPAN", "NAME")
 		for _, seal := range seals {
-			printRow(writer, app.formatSpan(keyspan.Span{Start: seal.Start, End: seal.End}))
+			printRow(writer, app.formatSpan(getSealSpan(seal)), formatLabel(seal.Name))
 		}
 	})
+}
+
+func (app *app) makeSealRecords(seals []client.Seal) []sealRecord {
+	records := make([]sealRecord, len(seals))
+	for index, seal := range seals {
+		records[index] = sealRecord{Name: seal.Name, Span: app.makeSpanRecord(pb.NewSpan(getSealSpan(seal))), State: "sealed"}
+	}
+	return records
 }

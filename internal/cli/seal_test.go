@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
@@ -21,9 +23,9 @@ func TestSealRefusesPutsUntilItIsRemoved(t *testing.T) {
 	runner.requireExit(exitSuccess, "put", "a/1", "old")
 	runner.requireExit(exitInvalidInput, "seal", "create")
 	runner.requireExit(exitInvalidInput, "seal", "create", "--prefix", "a")
-	runner.requireExit(exitInvalidInput, "seal", "remove", "--prefix", "")
+	runner.requireExit(exitInvalidInput, "seal", "remove", "--all", "--prefix", "")
 	created := runJSON[sealRecord](runner, "seal", "create", "--prefix", "a/")
-	require.Equal(t, []sealRecord{{Span: created.Span, State: "sealed"}}, listSealRecords(runner))
+	require.Equal(t, []sealRecord{{Name: created.Name, Span: created.Span, State: "sealed"}}, listSealRecords(runner))
 	require.Empty(t, listSealRecords(runner, "--prefix", "b/"))
 	require.Contains(t, runner.requireExit(exitSealed, "put", "a/1", "new").stderr, "sealed")
 	require.Contains(t, runner.requireExit(exitSuccess, "get", "a/1", "--at", fmt.Sprint(uint64(created.Timestamp))).stdout, "old")
@@ -31,10 +33,51 @@ func TestSealRefusesPutsUntilItIsRemoved(t *testing.T) {
 	runner.requireExit(exitSuccess, "delete", "a/1")
 
 	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "a/b/")
-	runner.requireExit(exitSuccess, "seal", "remove", "--prefix", "a/b/")
-	runner.requireExit(exitSuccess, "put", "a/b/1", "seals do not nest")
+	runner.requireExit(exitSuccess, "seal", "remove", "--all", "--prefix", "a/b/")
+	runner.requireExit(exitSuccess, "put", "a/b/1", "both seals have ended")
 	runner.requireExit(exitSealed, "put", "a/c/1", "new")
 	require.Len(t, listSealRecords(runner), 2)
+}
+
+func TestSealRemovalEndsOnlyTheNamedSeal(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{SplitKeys: [][]byte{[]byte("t/gone/m")}}))
+	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "t/", "--name", "retention")
+	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "u/", "--name", "retention")
+	purgeID := runJSON[purgeRecord](runner, "delete-range", "--prefix", "t/gone/", "--seal", "--yes").PurgeID
+	for _, arguments := range [][]string{
+		{"remove"}, {"remove", "--prefix", "t/"}, {"remove", ""}, {"remove", "", "--all"}, {"remove", "retention", "--all"},
+		{"remove", "unknown"}, {"remove", "unknown", "--prefix", "t/"}, {"create", "--prefix", "v/", "--name", ""},
+		{"create", "--prefix", "v/", "--name", strings.Repeat("n", pb.MaxPurgeNameBytes+1)}, {"create", "--prefix", "v/", "--name", "\xff"},
+	} {
+		runner.requireExit(exitInvalidInput, append([]string{"seal"}, arguments...)...)
+	}
+	require.Len(t, listSealRecords(runner), 3)
+
+	remaining := runJSON[sealRemovalRecord](runner, "seal", "remove", "retention").Remaining
+	require.Equal(t, listSealRecords(runner), remaining)
+	require.Len(t, remaining, 1)
+	require.Equal(t, purgeID, remaining[0].Name)
+	for key, expected := range map[string]int{"t/a": exitSuccess, "t/gone/a": exitSealed, "t/gone/z": exitSealed, "u/a": exitSuccess} {
+		runner.requireExit(expected, "put", key, "value")
+	}
+	runner.requireExit(exitSuccess, "seal", "remove", purgeID, "--prefix", "t/gone/z/")
+	runner.requireExit(exitSuccess, "put", "t/gone/z/1", "value")
+	runner.requireExit(exitSealed, "put", "t/gone/a", "value")
+}
+
+func TestSealsOfOneKeyAreLimited(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{SplitKeys: [][]byte{[]byte("t/m")}}))
+	for index := range pb.MaxSealCountPerKey {
+		runner.requireExit(exitSuccess, "seal", "create", "--prefix", "t/z/", "--name", fmt.Sprint(index))
+	}
+	for _, prefix := range []string{"t/z/", "t/"} { // The home shard refuses, and then a participant.
+		require.Contains(t, runner.requireExit(exitInvalidInput, "seal", "create", "--prefix", prefix).stderr, "the limit is 64")
+		require.Contains(t, runner.requireExit(exitInvalidInput, "delete-range", "--prefix", prefix, "--seal", "--yes").stderr, "the limit is 64")
+	}
+	runner.requireExit(exitSuccess, "put", "t/a", "value")
+	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "t/", "--name", "0")
 }
 
 func TestSealedPurgeChecksItsArgumentsAndLimitsBeforeItSeals(t *testing.T) {
@@ -59,7 +102,7 @@ func TestSealedPurgeChecksItsArgumentsAndLimitsBeforeItSeals(t *testing.T) {
 	require.NotContains(t, runner.requireExit(exitSuccess, "scan", "--prefix", "a/").stdout, "a/1")
 	runner.requireExit(exitSealed, "put", "a/1", "late")
 	runPurge(exitInvalidInput, "--name", "offboard", "--allow-large")
-	runner.requireExit(exitSuccess, "seal", "remove", "--prefix", "a/")
+	runner.requireExit(exitSuccess, "seal", "remove", "offboard")
 	require.Contains(t, runPurge(exitSuccess, "--seal", "--name", "offboard"), "Already run")
 	runner.requireExit(exitSuccess, "put", "a/1", "new")
 }
@@ -110,7 +153,7 @@ func TestSealNeedsItsPermission(t *testing.T) {
 	user := commandRunner{t, append([]string{"--user", "app"}, cluster.globalArguments...)}
 	cluster.requireExit(exitSuccess, "seal", "create", "--start", "d", "--end", "secret")
 	user.requireExit(exitPermissionDenied, "seal", "create", "--prefix", "chat/")
-	user.requireExit(exitPermissionDenied, "seal", "remove", "--prefix", "chat/")
+	user.requireExit(exitPermissionDenied, "seal", "remove", "--all", "--prefix", "chat/")
 	user.requireExit(exitPermissionDenied, "seal", "list")
 	user.requireExit(exitPermissionDenied, "delete-range", "--prefix", "chat/", "--seal", "--yes")
 	user.requireExit(exitPermissionDenied, "delete-range", "--prefix", "files/", "--seal", "--yes")
@@ -118,7 +161,7 @@ func TestSealNeedsItsPermission(t *testing.T) {
 	require.NotContains(t, user.requireExit(exitSuccess, "seal", "list", "--prefix", "files/").stdout, "secret")
 	user.requireExit(exitSuccess, "delete-range", "--prefix", "chat/a/", "--seal", "--yes")
 	user.requireExit(exitSealed, "put", "chat/a/1", "late")
-	user.requireExit(exitSuccess, "seal", "remove", "--prefix", "chat/a/")
+	user.requireExit(exitSuccess, "seal", "remove", "--all", "--prefix", "chat/a/")
 	cluster.requireExit(exitSuccess, "role", "revoke", "chat", "seal", "--prefix", "chat/a/")
 	user.requireExit(exitPermissionDenied, "seal", "create", "--prefix", "chat/a/")
 }

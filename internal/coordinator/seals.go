@@ -74,7 +74,7 @@ func (handler *shardHandler) checkPreparedPuts(state *shard.State) *coordinatorp
 // ListSeals reads the first page of the sealed keys in span from the shards' leaders.
 func (coordinator *Coordinator) ListSeals(span keyspan.Span, done func(*pb.ListSealsResponse, *pb.Error)) {
 	job, shardCount, byteCount := &job{coordinator: coordinator, timeout: requestTimeout}, 0, 0
-	var found []keyspan.Span
+	var found []*pb.NamedSeal
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{ListSeals: pb.NewSpan(span)}
 	}
@@ -85,7 +85,7 @@ func (coordinator *Coordinator) ListSeals(span keyspan.Span, done func(*pb.ListS
 			return
 		}
 		for _, seal := range response.Seals {
-			found, byteCount = append(found, seal.GetKeySpan()), byteCount+seal.SizeVT()
+			found, byteCount = append(found, seal), byteCount+seal.SizeVT()
 		}
 		page := &pb.ListSealsResponse{}
 		if span.Start = response.CoveredEnd; len(span.Start) > 0 && !span.IsEmpty() {
@@ -95,7 +95,12 @@ func (coordinator *Coordinator) ListSeals(span keyspan.Span, done func(*pb.ListS
 			job.newKeyCall(span.Start, buildRequest, addPart).start()
 			return
 		}
-		for _, seal := range keyspan.Merge(found) {
+		page.NamedSeals = pb.MergeNamedSeals(found)
+		var sealed []keyspan.Span
+		for _, seal := range page.NamedSeals {
+			sealed = append(sealed, seal.Span.GetKeySpan())
+		}
+		for _, seal := range keyspan.Merge(sealed) {
 			page.Seals = append(page.Seals, pb.NewSpan(seal))
 		}
 		done(page, nil)
@@ -113,8 +118,10 @@ func (handler *shardHandler) listSeals(state *shard.State) *coordinatorpb.ShardR
 			response.CoveredEnd = bytes.Clone(seal.Start)
 			break
 		}
-		span := pb.NewSpan(seal.Span)
-		response.Seals, byteCount = append(response.Seals, span), byteCount+span.SizeVT()
+		for _, name := range seal.ListNames() {
+			named := &pb.NamedSeal{Name: name, Span: pb.NewSpan(seal.Span)}
+			response.Seals, byteCount = append(response.Seals, named), byteCount+named.SizeVT()
+		}
 	}
 	return response
 }

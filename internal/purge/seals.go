@@ -1,9 +1,13 @@
 package purge
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -30,6 +34,8 @@ type sealChange struct {
 	user      string
 	request   *pb.SealRequest
 	isRemoval bool
+	// name is empty for a removal of all seals.
+	name string
 	// firstID has the sequence 1.
 	firstID    *pb.RequestId
 	abortCount int
@@ -70,7 +76,7 @@ func (change *sealChange) tryID(sequence uint64) {
 }
 
 func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
-	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.request.Fence.Token}
+	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.request.Fence.Token, Name: change.name}
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
 	return &pb.WriteRequest{Id: id, SealChange: operation}
 }
@@ -97,7 +103,7 @@ func (change *sealChange) sendWrite(sequence uint64) {
 func (change *sealChange) finish(result *pb.Response) {
 	switch code := result.Error.GetCode(); {
 	case result.Error == nil:
-		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp}, nil)
+		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp, Name: change.name}, nil)
 	case change.request.Id == nil && requiresLaterID(result.Error, change.firstID):
 		change.firstID = change.service.deriveRequestID(nil)
 		change.firstID.Timestamp = result.Error.Timestamp
@@ -136,6 +142,8 @@ func (service *Service) sendPurge(write *pb.WriteRequest, respond store.Responde
 		return
 	}
 	write = copyWrite(write, write.Id, write.LowestUnansweredSequence, 0)
+	write.Purge = proto.CloneOf(write.Purge)
+	write.Purge.SealName = new(write.Purge.Name)
 	coordinator.WaitForSealPriorities(write, func() {
 		coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
 			if isStale := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE; isStale || response.Error == nil {
@@ -153,16 +161,20 @@ func (service *Service) IssueSealFence(spans []*pb.Span, done func(*pb.Fence, *p
 
 // ChangeSeal seals or unseals the span of a valid request for user, on all of its shards or on none.
 func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
-	if refusal := pb.RequireFence(request); refusal != nil {
+	if refusal := cmp.Or(pb.RequireFence(request), request.ValidateSelection(isRemoval)); refusal != nil {
 		done(nil, refusal)
 		return
 	}
 	change := &sealChange{service: service, user: user, request: request, isRemoval: isRemoval, done: done}
 	change.firstID = service.deriveRequestID(request.Id)
 	if id := request.Id; id != nil {
-		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval}
+		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval, Name: request.Name}
 		hash := sha256.Sum256(mustMarshal(&pb.WriteRequest{Id: id, SealChange: operation}))
 		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
+	}
+	change.name = request.Name
+	if request.Name == "" && !isRemoval { // Every attempt of the call derives the same name.
+		change.name = fmt.Sprintf("seal-%016x", change.firstID.ClientId)
 	}
 	// This also keeps a change that an unavailable shard would abort from holding back puts on the others.
 	service.findSealCutoff([]*pb.Span{request.Span}, func(_ uint64, failure *pb.Error) {

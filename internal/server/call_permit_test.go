@@ -26,7 +26,7 @@ func TestCallsForAnUnavailableShardDelayNoOthers(t *testing.T) {
 		"versions":        {pb.Purges_ScanVersions_FullMethodName, &pb.ScanVersionsRequest{Span: unavailable}, &pb.ScanVersionsRequest{Span: healthy}},
 		"seal list":       {pb.Purges_ListSeals_FullMethodName, &pb.ListSealsRequest{Span: unavailable}, &pb.ListSealsRequest{Span: healthy}},
 		"seal":            {pb.Purges_CreateSeal_FullMethodName, &pb.SealRequest{Span: unavailable}, &pb.SealRequest{Span: healthy}},
-		"seal removal":    {pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: unavailable}, &pb.SealRequest{Span: healthy}},
+		"seal removal":    {pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: unavailable, Name: "a"}, &pb.SealRequest{Span: healthy, Name: "a"}},
 		"hold":            {pb.Purges_CreateHold_FullMethodName, &pb.CreateHoldRequest{Span: unavailable}, &pb.CreateHoldRequest{Span: healthy}},
 		"seal fence":      {pb.Purges_GetFence_FullMethodName, &pb.GetFenceRequest{SealSpans: both}, &pb.GetFenceRequest{SealSpans: healthyOnly}},
 		"directory fence": {pb.Purges_GetFence_FullMethodName, &pb.GetFenceRequest{}, &pb.GetFenceRequest{SealSpans: healthyOnly}},

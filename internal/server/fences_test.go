@@ -35,7 +35,7 @@ func listOppositeChanges() [][2]changeCall {
 	createJob := changeCall{pb.Loads_CreateLoadJob_FullMethodName, &pb.CreateLoadJobRequest{Name: "job", Span: span}}
 	endJob := changeCall{pb.Loads_EndLoadJob_FullMethodName, &pb.EndLoadJobRequest{Name: "job"}}
 	createSeal := changeCall{pb.Purges_CreateSeal_FullMethodName, &pb.SealRequest{Span: span}}
-	removeSeal := changeCall{pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: span}}
+	removeSeal := changeCall{pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: span, RemovesAll: true}}
 	changeSettings := func(request *pb.ChangePurgeSettingsRequest) changeCall {
 		return changeCall{pb.Purges_ChangeSettings_FullMethodName, request}
 	}

@@ -165,7 +165,7 @@ func (machine *Machine) applyResolve(resolve *shardpb.Resolve) {
 	removeRecord(&machine.state.Prepared, &machine.state.preparedIDs, id)
 	if state := &machine.state; shardpb.ChangesSeals(prepared.Part) {
 		if state.indexSealingParts(); isCommitted {
-			state.resolveSeals(prepared.Part)
+			state.resolveSeals(prepared.Part, hlc.Timestamp(resolve.CommitTimestamp))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -25,7 +26,7 @@ func (state *State) applyChangeSeals(change *shardpb.ChangeSeals, timestamp hlc.
 			state.SealRemovalTimestamp = timestamp
 		}
 	case !change.IsRemoval && !state.hasSealRemovalAfter(spans, fence):
-		state.Seals = state.Seals.AddSpans(spans, timestamp)
+		state.Seals = state.Seals.AddSpans(spans, "", timestamp)
 	default:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the seals of shard %d have changed since timestamp %d",
 			state.Descriptor.Id, fence)
@@ -43,18 +44,51 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 	return keyspan.Merge(clipped)
 }
 
-// resolveSeals applies the committed part of a write that changes seals.
-func (state *State) resolveSeals(part *pb.WriteRequest) {
+// resolveSeals applies the part of a write that changes seals, and has committed at commit.
+func (state *State) resolveSeals(part *pb.WriteRequest, commit hlc.Timestamp) {
 	spans, timestamp := state.clipSpans(shardpb.ListSpans(part)), state.HighestTimestamp
-	if shardpb.AddsSeals(part) {
-		state.Seals = state.Seals.AddSpans(spans, timestamp)
+	name := getSealName(part, commit)
+	switch {
+	case shardpb.AddsSeals(part):
+		state.Seals = state.Seals.AddSpans(spans, name, timestamp)
 		return
+	case name == "":
+		state.Seals = state.Seals.RemoveSpans(spans)
+	default:
+		state.Seals = state.Seals.RemoveName(spans, name)
 	}
-	state.Seals = state.Seals.RemoveSpans(spans)
 	state.recordSealRemovals(spans, timestamp)
 }
 
+// getSealName returns the name of the seal that a write changes. It is empty for a removal of all seals, and in older logs.
+func getSealName(request *pb.WriteRequest, commit hlc.Timestamp) string {
+	if request.SealChange != nil || request.Purge.SealName == nil {
+		return request.SealChange.GetName()
+	}
+	return cmp.Or(*request.Purge.SealName, shardpb.MakePurgeID(shardpb.ConvertRequestID(request.Id), commit))
+}
+
+// checkSealCount refuses a creation that would give a key of spans too many seals. Older logs have no such limit.
+func (state *State) checkSealCount(request *pb.WriteRequest, spans []keyspan.Span) *pb.Error {
+	name := getSealName(request, 0) // A purge's ID is new, whatever its commit timestamp.
+	if name == "" {
+		return nil
+	}
+	for _, span := range spans {
+		for seal := range state.Seals.ListSeals(span) {
+			names := seal.ListNames()
+			if len(names) >= pb.MaxSealCountPerKey && !slices.Contains(names, name) {
+				return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+					"the key %.64q has %d seals, and the limit is %d; reuse the name of one, or remove some",
+					seal.Start, len(names), pb.MaxSealCountPerKey)
+			}
+		}
+	}
+	return nil
+}
+
 // checkSealFence refuses a write or part that would reverse a change of seals logged after its fence, because it may be delayed.
+// It also applies checkSealCount.
 func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 	if !shardpb.ChangesSeals(request) {
 		return nil
@@ -66,6 +100,7 @@ func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 		if state.hasSealRemovalAfter(spans, fence) {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
 		}
+		return state.checkSealCount(request, spans)
 	case state.hasSealAfter(spans, fence):
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has added a seal since timestamp %d", state.Descriptor.Id, fence)
 	}

@@ -56,6 +56,7 @@ func (cluster *cluster) serveWithSteps(gateway *node.Node, write *pb.WriteReques
 // changeSealWithFence serves a copy of request on the loop of gateway, with a new fence unless it has one.
 func changeSealWithFence(gateway *node.Node, user string, request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
 	request = proto.CloneOf(request)
+	request.RemovesAll = isRemoval && request.Name == ""
 	if request.Fence != nil {
 		gateway.Purges.ChangeSeal(user, request, isRemoval, done)
 		return

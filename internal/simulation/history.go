@@ -80,7 +80,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
 	}
 	record.AfterTimestamp = write.AfterTimestamp
-	record.SealsSpans = write.Purge.GetSeal()
+	record.SealsSpans, record.SealName = write.Purge.GetSeal(), write.Purge.GetName()
 	history.writes = append(history.writes, record)
 	history.activeCount++
 	finish := func(response *pb.Response) {

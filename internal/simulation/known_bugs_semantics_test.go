@@ -146,7 +146,7 @@ func TestWritesResumeAfterManyClientsHadWrongClocks(t *testing.T) {
 			gateway.process.Post(func() {
 				gateway.node.Purges.IssueSealFence(listAllSpans(), func(fence *pb.Fence, failure *pb.Error) {
 					require.Nil(t, failure)
-					request := &pb.SealRequest{Span: listAllSpans()[0], Id: id, Fence: fence}
+					request := &pb.SealRequest{Span: listAllSpans()[0], Id: id, Fence: fence, RemovesAll: isRemoval}
 					gateway.node.Purges.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 				})
 			})

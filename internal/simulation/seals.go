@@ -21,7 +21,9 @@ const (
 
 // sealCall describes a call that changes a seal.
 type sealCall struct {
-	span           *pb.Span
+	span *pb.Span
+	// name is empty to let the node choose one, or to remove all seals.
+	name           string
 	isRemoval      bool
 	attemptTimeout time.Duration
 }
@@ -44,7 +46,7 @@ func (cluster *cluster) requestSealFence(span *pb.Span, done func(*pb.Fence)) {
 // runSealCall makes and records one call. As in the clients, an attempt that takes longer than attemptTimeout is repeated
 // under the same ID and fence, and may continue after the call has ended.
 func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
-	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(call.span), IsRemoval: call.isRemoval}
+	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(call.span), IsRemoval: call.isRemoval, Name: call.name}
 	cluster.history.sealChanges = append(cluster.history.sealChanges, record)
 	id, isDone, attemptTimeout := cluster.newSealRequest(call.span).Id, false, call.attemptTimeout
 	var fence *pb.Fence
@@ -62,7 +64,7 @@ func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
 			return
 		}
 		fence = sentFence
-		request := &pb.SealRequest{Span: call.span, Id: id, Fence: sentFence}
+		request := &pb.SealRequest{Span: call.span, Id: id, Fence: sentFence, Name: call.name, RemovesAll: call.isRemoval && call.name == ""}
 		cluster.callAnyNode(func(gateway *node.Node) {
 			gateway.Purges.ChangeSeal("", request, call.isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 				if cluster.countOutcome("seal attempt", failure); failure == nil {
@@ -100,11 +102,12 @@ func (cluster *cluster) scheduleSeals() {
 		}
 		cluster.scheduleSeals()
 		span, attemptTimeout := cluster.drawSpan(), drawDuration(cluster.random, 20*time.Millisecond, time.Second)
-		call := sealCall{span: span, attemptTimeout: attemptTimeout}
+		call := sealCall{span: span, name: drawElement(cluster.random, "", "first", "second"), attemptTimeout: attemptTimeout}
 		scheduleRemoval := func(*pb.Error) {
 			cluster.world.Schedule(time.Nanosecond+drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 				if cluster.isFaultPhase() {
 					call.span, call.isRemoval = drawElement(cluster.random, span, span, cluster.drawSpan()), true
+					call.name = drawElement(cluster.random, call.name, call.name, "")
 					cluster.runSealCall(call, func(*pb.Error) {})
 				}
 			})
@@ -115,14 +118,14 @@ func (cluster *cluster) scheduleSeals() {
 		}
 		cluster.requestSealFence(span, func(fence *pb.Fence) {
 			if cluster.isFaultPhase() {
-				cluster.runSealedPurge(span, fence, scheduleRemoval)
+				call.name = cluster.runSealedPurge(span, fence, scheduleRemoval)
 			}
 		})
 	})
 }
 
-// runSealedPurge makes and records a purge with a seal.
-func (cluster *cluster) runSealedPurge(span *pb.Span, fence *pb.Fence, done func(*pb.Error)) {
+// runSealedPurge makes and records a purge with a seal, and returns its name, which may be empty.
+func (cluster *cluster) runSealedPurge(span *pb.Span, fence *pb.Fence, done func(*pb.Error)) string {
 	recordIndex := len(cluster.history.writes)
 	write := newSealedPurge(drawElement(cluster.random, "", fmt.Sprint("offboarding ", recordIndex)), span)
 	write.Purge.Fence = fence
@@ -130,6 +133,7 @@ func (cluster *cluster) runSealedPurge(span *pb.Span, fence *pb.Fence, done func
 		cluster.history.writes[recordIndex].HasFence = true
 		done(failure)
 	})
+	return write.Purge.Name
 }
 
 func newSealedPurge(name string, spans ...*pb.Span) *pb.WriteRequest {

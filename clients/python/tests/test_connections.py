@@ -71,7 +71,7 @@ def test_only_node_certificates_receive_calls(binary: Path, tmp_path: Path) -> N
                 Client([address], credentials=credentials, timeout=2)
 
 
-@pytest.mark.parametrize("change", [Client.create_seal, Client.remove_seal])
+@pytest.mark.parametrize("change", [Client.create_seal, Client.remove_all_seals])
 def test_refusal_after_a_lost_answer_leaves_a_seal_unknown(change: Callable[[Client, Span], object]) -> None:
     codes = [grpc.StatusCode.UNAVAILABLE]
 
@@ -364,5 +364,5 @@ def test_expired_change_of_seals_takes_the_required_id_timestamp_only_if_no_atte
     for endpoint in client._connection._endpoints:
         monkeypatch.setattr(endpoint, "get_method", lambda method: partial(invoke_method, method))
     with pytest.raises(tidemark.OutcomeUnknownError) if loses_first_answer else nullcontext():
-        client.remove_seal(Span.from_prefix(b"a/"))
+        client.remove_all_seals(Span.from_prefix(b"a/"))
     assert [timestamp == required for timestamp in id_timestamps] == [False, not loses_first_answer]

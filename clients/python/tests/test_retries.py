@@ -97,11 +97,11 @@ def test_retried_put_does_not_restore_a_purged_row(client: Client, proxy: Proxy,
 @pytest.mark.parametrize("operation", ["create", "remove", "purge"])
 def test_change_of_seals_replaces_a_stale_fence(client: Client, proxy: Proxy, proxied: Client, operation: str) -> None:
     span = Span.from_prefix(f"fenced-{operation}/".encode())
-    proxy.before_seal_change = lambda: client.create_seal(span) if operation == "remove" else client.remove_seal(span)
+    proxy.before_seal_change = lambda: client.create_seal(span) if operation == "remove" else client.remove_all_seals(span)
     if operation == "create":
         proxied.create_seal(span)
     elif operation == "remove":
-        proxied.remove_seal(span)
+        proxied.remove_all_seals(span)
     else:
         proxied.delete_range(span, seal=True)
     assert 0 < proxy.fence_tokens[0] < proxy.fence_tokens[-1]
@@ -322,7 +322,7 @@ def test_rerun_has_the_first_cutoff_only_if_the_refusal_was_lost(
     proxy.forwards_claims, proxy.faults = True, [lambda: None, kv_pb2.ERROR_CODE_REQUEST_EXPIRED]
     with pytest.raises(tidemark.OutcomeUnknownError if is_refusal_lost else tidemark.SealedError):
         (proxied if is_refusal_lost else client).write(batch)
-    client.remove_seal(sealed_span)
+    client.remove_all_seals(sealed_span)
     client.put(f"{name}/rows/new".encode(), b"")
     client.write(batch)
     assert client.count_rows(span) == int(is_refusal_lost)

@@ -58,9 +58,6 @@ type ShardRequest struct {
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
 	// Return the result of the write whose home key is key, or no response if it has not been logged.
 	FindResult *ResultQuery `protobuf:"bytes,20,opt,name=find_result,json=findResult,proto3" json:"find_result,omitempty"`
-	// Fail while a cross-shard write that was logged at or below this timestamp is undecided. Otherwise
-	// return the highest timestamp of an undecided one, or zero.
-	CheckDecidedThrough uint64 `protobuf:"fixed64,30,opt,name=check_decided_through,json=checkDecidedThrough,proto3" json:"check_decided_through,omitempty"`
 	// Fail while a matching put is prepared. Otherwise return the shard's timestamp.
 	CheckPreparedPuts *PreparedPutQuery `protobuf:"bytes,40,opt,name=check_prepared_puts,json=checkPreparedPuts,proto3" json:"check_prepared_puts,omitempty"`
 	// Return the first seals in this span, which starts at key.
@@ -245,13 +242,6 @@ func (x *ShardRequest) GetFindResult() *ResultQuery {
 		return x.FindResult
 	}
 	return nil
-}
-
-func (x *ShardRequest) GetCheckDecidedThrough() uint64 {
-	if x != nil {
-		return x.CheckDecidedThrough
-	}
-	return 0
 }
 
 func (x *ShardRequest) GetCheckPreparedPuts() *PreparedPutQuery {
@@ -671,7 +661,7 @@ type ShardResponse struct {
 	// For find_result with seal_change: the number of sequences that were skipped.
 	SkippedIdCount uint64                           `protobuf:"varint,7,opt,name=skipped_id_count,json=skippedIdCount,proto3" json:"skipped_id_count,omitempty"`
 	VoterReport    *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
-	Seals          []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
+	Seals          []*tidemarkpb.NamedSeal          `protobuf:"bytes,82,rep,name=seals,proto3" json:"seals,omitempty"`
 	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
 	// For find_tombstone_sequence: the ID, the cutoff and one span.
 	Tombstone     *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
@@ -770,7 +760,7 @@ func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
 	return nil
 }
 
-func (x *ShardResponse) GetSeals() []*tidemarkpb.Span {
+func (x *ShardResponse) GetSeals() []*tidemarkpb.NamedSeal {
 	if x != nil {
 		return x.Seals
 	}
@@ -1035,7 +1025,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xfe\f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xd0\f\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1058,8 +1048,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
-	"findResult\x122\n" +
-	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12Y\n" +
+	"findResult\x12Y\n" +
 	"\x13check_prepared_puts\x18( \x01(\v2).tidemark.coordinator.v1.PreparedPutQueryR\x11checkPreparedPuts\x120\n" +
 	"\n" +
 	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12E\n" +
@@ -1073,7 +1062,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
 	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
-	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"f\n" +
+	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relayJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\vChangeQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
@@ -1096,7 +1085,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc5\x05\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xd0\x05\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1106,8 +1095,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"coveredEnd\x12$\n" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12(\n" +
 	"\x10skipped_id_count\x18\a \x01(\x04R\x0eskippedIdCount\x12A\n" +
-	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
-	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
+	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12,\n" +
+	"\x05seals\x18R \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12=\n" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x127\n" +
 	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
@@ -1115,7 +1104,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
 	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12\x1f\n" +
 	"\vrecovery_id\x18F \x01(\x06R\n" +
-	"recoveryId\"c\n" +
+	"recoveryIdJ\x04\b\x14\x10\x15\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
@@ -1167,8 +1156,9 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*tidemarkpb.Route)(nil),                // 21: tidemark.v1.Route
 	(*tidemarkpb.Response)(nil),             // 22: tidemark.v1.Response
 	(*storepb.VoterReport)(nil),             // 23: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 24: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 25: tidemark.v1.LoadResponse
+	(*tidemarkpb.NamedSeal)(nil),            // 24: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 25: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 26: tidemark.v1.LoadResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	11, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -1195,10 +1185,10 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	21, // 21: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
 	22, // 22: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
 	23, // 23: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	14, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	24, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	24, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	25, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
 	16, // 26: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	25, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	26, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
 	18, // 28: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
 	13, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
 	0,  // 30: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest

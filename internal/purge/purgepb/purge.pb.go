@@ -201,10 +201,8 @@ type MeasureResponse struct {
 	ByteCount uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// With an estimate: the size of the unresolved puts in the spans that may commit at or below the cutoff.
 	PreparedByteCount uint64 `protobuf:"varint,3,opt,name=prepared_byte_count,json=preparedByteCount,proto3" json:"prepared_byte_count,omitempty"`
-	// Those of the replica's node.
-	Limits        *Limits `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MeasureResponse) Reset() {
@@ -258,83 +256,6 @@ func (x *MeasureResponse) GetPreparedByteCount() uint64 {
 	return 0
 }
 
-func (x *MeasureResponse) GetLimits() *Limits {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-// Limits is one node's copy of the limits of purges.
-type Limits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxBytes      uint64                 `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxShardCount uint32                 `protobuf:"varint,2,opt,name=max_shard_count,json=maxShardCount,proto3" json:"max_shard_count,omitempty"`
-	// The directory's epoch and the setting's sequence, which order the copies.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Limits) Reset() {
-	*x = Limits{}
-	mi := &file_internal_purge_purgepb_purge_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Limits) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Limits) ProtoMessage() {}
-
-func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_purge_purgepb_purge_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Limits.ProtoReflect.Descriptor instead.
-func (*Limits) Descriptor() ([]byte, []int) {
-	return file_internal_purge_purgepb_purge_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Limits) GetMaxBytes() uint64 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
-}
-
-func (x *Limits) GetMaxShardCount() uint32 {
-	if x != nil {
-		return x.MaxShardCount
-	}
-	return 0
-}
-
-func (x *Limits) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Limits) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
@@ -353,18 +274,12 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12\x1f\n" +
 	"\vlimit_bytes\x18\x04 \x01(\x04R\n" +
-	"limitBytes\"\xbd\x01\n" +
+	"limitBytes\"\x90\x01\n" +
 	"\x0fMeasureResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12.\n" +
-	"\x13prepared_byte_count\x18\x03 \x01(\x04R\x11preparedByteCount\x121\n" +
-	"\x06limits\x18\x04 \x01(\v2\x19.tidemark.purge.v1.LimitsR\x06limits\"\x7f\n" +
-	"\x06Limits\x12\x1b\n" +
-	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12&\n" +
-	"\x0fmax_shard_count\x18\x02 \x01(\rR\rmaxShardCount\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequenceB4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
+	"\x13prepared_byte_count\x18\x03 \x01(\x04R\x11preparedByteCountJ\x04\b\x04\x10\x05B4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
 
 var (
 	file_internal_purge_purgepb_purge_proto_rawDescOnce sync.Once
@@ -378,26 +293,24 @@ func file_internal_purge_purgepb_purge_proto_rawDescGZIP() []byte {
 	return file_internal_purge_purgepb_purge_proto_rawDescData
 }
 
-var file_internal_purge_purgepb_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_purge_purgepb_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_purge_purgepb_purge_proto_goTypes = []any{
 	(*Claim)(nil),                // 0: tidemark.purge.v1.Claim
 	(*MeasureRequest)(nil),       // 1: tidemark.purge.v1.MeasureRequest
 	(*MeasureResponse)(nil),      // 2: tidemark.purge.v1.MeasureResponse
-	(*Limits)(nil),               // 3: tidemark.purge.v1.Limits
-	(*tidemarkpb.RequestId)(nil), // 4: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),      // 5: tidemark.v1.Span
-	(*tidemarkpb.Error)(nil),     // 6: tidemark.v1.Error
+	(*tidemarkpb.RequestId)(nil), // 3: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),      // 4: tidemark.v1.Span
+	(*tidemarkpb.Error)(nil),     // 5: tidemark.v1.Error
 }
 var file_internal_purge_purgepb_purge_proto_depIdxs = []int32{
-	4, // 0: tidemark.purge.v1.Claim.id:type_name -> tidemark.v1.RequestId
-	5, // 1: tidemark.purge.v1.MeasureRequest.spans:type_name -> tidemark.v1.Span
-	6, // 2: tidemark.purge.v1.MeasureResponse.error:type_name -> tidemark.v1.Error
-	3, // 3: tidemark.purge.v1.MeasureResponse.limits:type_name -> tidemark.purge.v1.Limits
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: tidemark.purge.v1.Claim.id:type_name -> tidemark.v1.RequestId
+	4, // 1: tidemark.purge.v1.MeasureRequest.spans:type_name -> tidemark.v1.Span
+	5, // 2: tidemark.purge.v1.MeasureResponse.error:type_name -> tidemark.v1.Error
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_purge_purgepb_purge_proto_init() }
@@ -411,7 +324,7 @@ func file_internal_purge_purgepb_purge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_purge_purgepb_purge_proto_rawDesc), len(file_internal_purge_purgepb_purge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 )
 
@@ -16,6 +17,8 @@ const (
 	// metadataField is the number of shardpb.Metadata's field seal_blocks.
 	metadataField  = 24
 	timestampBytes = 8
+	// flagHasNames in a timestamp says that a nameList follows.
+	flagHasNames = 1 << 63
 )
 
 // block is one or more consecutive seals, which are read in place. docs/formats/entries.md has the encoding.
@@ -36,8 +39,17 @@ func cutSeal(data []byte) (seal Seal, byteCount int) {
 	if seal.End, endBytes = protowire.ConsumeBytes(data[startBytes:]); endBytes < 0 || len(data) < startBytes+endBytes+timestampBytes {
 		return seal, 0
 	}
-	seal.Timestamp = hlc.Timestamp(binary.LittleEndian.Uint64(data[startBytes+endBytes:]))
-	return seal, startBytes + endBytes + timestampBytes
+	timestamp := binary.LittleEndian.Uint64(data[startBytes+endBytes:])
+	seal.Timestamp, byteCount = hlc.Timestamp(timestamp&^flagHasNames), startBytes+endBytes+timestampBytes
+	if timestamp&flagHasNames == 0 {
+		return seal, byteCount
+	}
+	names, nameBytes := protowire.ConsumeBytes(data[byteCount:])
+	if nameBytes < 0 {
+		return seal, 0
+	}
+	seal.names = names
+	return seal, byteCount + nameBytes
 }
 
 func (block *block) getSeal(index int) Seal {
@@ -45,7 +57,15 @@ func (block *block) getSeal(index int) Seal {
 	return seal
 }
 
-func (block *block) getSealStart(index int) []byte { return block.getSeal(index).Start }
+// getSpan is getSeal for the lookups of puts, which need no name.
+func (block *block) getSpan(index int) keyspan.Span {
+	data := block.data[block.offsets[index]:]
+	start, startBytes := protowire.ConsumeBytes(data)
+	end, _ := protowire.ConsumeBytes(data[startBytes:])
+	return keyspan.Span{Start: start, End: end}
+}
+
+func (block *block) getSealStart(index int) []byte { return block.getSpan(index).Start }
 
 // findSealIndex returns the index of the last seal that starts at or below key, or else zero.
 func (block *block) findSealIndex(key []byte) int {
@@ -57,6 +77,9 @@ func appendBlocks(blocks []*block, seals []Seal) []*block {
 	byteCount := 0
 	for _, seal := range seals {
 		byteCount += protowire.SizeBytes(len(seal.Start)) + protowire.SizeBytes(len(seal.End)) + timestampBytes
+		if len(seal.names) > 0 {
+			byteCount += protowire.SizeBytes(len(seal.names))
+		}
 	}
 	switch middle := len(seals) / 2; {
 	case byteCount == 0:
@@ -67,7 +90,11 @@ func appendBlocks(blocks []*block, seals []Seal) []*block {
 	data := make([]byte, 0, byteCount)
 	for _, seal := range seals {
 		data = protowire.AppendBytes(protowire.AppendBytes(data, seal.Start), seal.End)
-		data = binary.LittleEndian.AppendUint64(data, uint64(seal.Timestamp))
+		if len(seal.names) == 0 {
+			data = binary.LittleEndian.AppendUint64(data, uint64(seal.Timestamp))
+		} else {
+			data = protowire.AppendBytes(binary.LittleEndian.AppendUint64(data, uint64(seal.Timestamp)|flagHasNames), seal.names)
+		}
 	}
 	encoded, err := decodeBlock(NewSegment(data))
 	if err != nil {
@@ -82,7 +109,7 @@ func decodeBlock(segment *lsm.MetadataSegment) (*block, error) {
 	var previous Seal
 	for offset := 0; offset == 0 || offset < len(data); {
 		seal, byteCount := cutSeal(data[offset:])
-		if byteCount == 0 || seal.IsEmpty() || offset > 0 && previous.EndsAfter(seal.Start) {
+		if byteCount == 0 || !seal.names.isValid() || seal.IsEmpty() || offset > 0 && previous.EndsAfter(seal.Start) {
 			return nil, fmt.Errorf("seal block of %d bytes has a truncated, empty or unsorted seal at offset %d", len(data), offset)
 		}
 		decoded.offsets, previous, offset = append(decoded.offsets, uint32(offset)), seal, offset+byteCount

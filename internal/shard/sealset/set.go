@@ -11,10 +11,11 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// Seal is a span with the timestamp of the command that last sealed it.
+// Seal is a span whose keys have the same names, with the timestamp of the command that last added one.
 type Seal struct {
 	keyspan.Span
 	Timestamp hlc.Timestamp
+	names     nameList
 }
 
 // Set is an immutable list of disjoint seals in key order. A changed set shares its unchanged blocks. Nil is the empty set.
@@ -68,7 +69,7 @@ func (set *Set) ContainsKey(key []byte) bool {
 		return false
 	}
 	found := set.blocks[set.findBlockIndex(key)]
-	return found.getSeal(found.findSealIndex(key)).ContainsKey(key)
+	return found.getSpan(found.findSealIndex(key)).ContainsKey(key)
 }
 
 // ListSeals yields the parts of the seals that lie in span, which is not empty.
@@ -77,7 +78,7 @@ func (set *Set) ListSeals(span keyspan.Span) iter.Seq[Seal] {
 		for _, next := range set.getBlocks()[set.findBlockIndex(span.Start):] {
 			for index := next.findSealIndex(span.Start); index < len(next.offsets); index++ {
 				seal := next.getSeal(index)
-				if !span.EndsAfter(seal.Start) || seal.Overlaps(span) && !yield(Seal{seal.Intersect(span), seal.Timestamp}) {
+				if !span.EndsAfter(seal.Start) || seal.Overlaps(span) && !yield(Seal{seal.Intersect(span), seal.Timestamp, seal.names}) {
 					return
 				}
 			}
@@ -85,13 +86,50 @@ func (set *Set) ListSeals(span keyspan.Span) iter.Seq[Seal] {
 	}
 }
 
-// AddSpans returns the set in which spans are sealed at timestamp, which is not zero. They are sorted, disjoint and not empty.
-func (set *Set) AddSpans(spans []keyspan.Span, timestamp hlc.Timestamp) *Set {
-	return set.replaceSpans(spans, timestamp)
+// AddSpans returns the set in which spans are also sealed under name, at timestamp. They are sorted, disjoint and not empty.
+func (set *Set) AddSpans(spans []keyspan.Span, name string, timestamp hlc.Timestamp) *Set {
+	names := encodeNames([]string{name})
+	return set.replaceSpans(spans, func(seals []Seal, span keyspan.Span) []Seal {
+		firstIndex, remaining := len(seals), span
+		addPart := func(part keyspan.Span, names nameList) {
+			if len(seals) > firstIndex && bytes.Equal(seals[len(seals)-1].names, names) {
+				seals[len(seals)-1].End = part.End
+			} else {
+				seals = append(seals, Seal{part, timestamp, names})
+			}
+		}
+		for seal := range set.ListSeals(span) {
+			if bytes.Compare(remaining.Start, seal.Start) < 0 {
+				addPart(keyspan.Span{Start: remaining.Start, End: seal.Start}, names)
+			}
+			addPart(seal.Span, seal.addName(name))
+			if bytes.Equal(seal.End, span.End) {
+				return seals
+			}
+			remaining.Start = seal.End
+		}
+		addPart(remaining, names)
+		return seals
+	})
+}
+
+// RemoveName returns the set in which no key of spans is sealed under name. They are sorted, disjoint and not empty.
+func (set *Set) RemoveName(spans []keyspan.Span, name string) *Set {
+	return set.replaceSpans(spans, func(seals []Seal, span keyspan.Span) []Seal {
+		for seal := range set.ListSeals(span) {
+			names := slices.DeleteFunc(seal.ListNames(), func(other string) bool { return other == name })
+			if len(names) > 0 {
+				seals = append(seals, Seal{seal.Span, seal.Timestamp, encodeNames(names)})
+			}
+		}
+		return seals
+	})
 }
 
 // RemoveSpans returns the set without the keys of spans, which are sorted, disjoint and not empty.
-func (set *Set) RemoveSpans(spans []keyspan.Span) *Set { return set.replaceSpans(spans, 0) }
+func (set *Set) RemoveSpans(spans []keyspan.Span) *Set {
+	return set.replaceSpans(spans, func(seals []Seal, _ keyspan.Span) []Seal { return seals })
+}
 
 // ClipTo returns the set without the keys outside span.
 func (set *Set) ClipTo(span keyspan.Span) *Set {
@@ -103,8 +141,8 @@ func (set *Set) ClipTo(span keyspan.Span) *Set {
 	return newSet(blocks[:blockCount]).RemoveSpans(span.ListKeysOutside())
 }
 
-// replaceSpans rewrites the blocks that spans affect. A zero timestamp unseals them.
-func (set *Set) replaceSpans(spans []keyspan.Span, timestamp hlc.Timestamp) *Set {
+// replaceSpans rewrites the blocks that spans affect. appendSeals adds the new seals of one span.
+func (set *Set) replaceSpans(spans []keyspan.Span, appendSeals func([]Seal, keyspan.Span) []Seal) *Set {
 	existing, endIndex := set.getBlocks(), 0
 	blocks := make([]*block, 0, len(existing)+1)
 	for len(spans) > 0 {
@@ -118,12 +156,10 @@ func (set *Set) replaceSpans(spans []keyspan.Span, timestamp hlc.Timestamp) *Set
 			spanCount++
 		}
 		seals := subtractSpans(existing[startIndex:endIndex], spans[:spanCount])
-		if timestamp != 0 {
-			for _, span := range spans[:spanCount] {
-				seals = append(seals, Seal{span, timestamp})
-			}
-			slices.SortFunc(seals, func(left, right Seal) int { return bytes.Compare(left.Start, right.Start) })
+		for _, span := range spans[:spanCount] {
+			seals = appendSeals(seals, span)
 		}
+		slices.SortFunc(seals, func(left, right Seal) int { return bytes.Compare(left.Start, right.Start) })
 		blocks, spans = appendBlocks(blocks, seals), spans[spanCount:]
 	}
 	return newSet(append(blocks, existing[endIndex:]...))
@@ -136,7 +172,7 @@ func subtractSpans(blocks []*block, spans []keyspan.Span) (seals []Seal) {
 			seal, isCovered := next.getSeal(index), false
 			for ; len(spans) > 0 && seal.EndsAfter(spans[0].Start); spans = spans[1:] {
 				if bytes.Compare(seal.Start, spans[0].Start) < 0 {
-					seals = append(seals, Seal{keyspan.Span{Start: seal.Start, End: spans[0].Start}, seal.Timestamp})
+					seals = append(seals, Seal{keyspan.Span{Start: seal.Start, End: spans[0].Start}, seal.Timestamp, seal.names})
 					seal.Start = spans[0].Start
 				}
 				if isCovered = spans[0].ContainsSpan(seal.Span); isCovered {

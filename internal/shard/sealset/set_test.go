@@ -30,16 +30,20 @@ func TestSetMatchesAnArrayOfKeys(t *testing.T) {
 		}
 		var set *Set
 		var expected [keyCount]hlc.Timestamp
+		var expectedNames [keyCount][]string
 		for step := range hlc.Timestamp(200) {
 			spans, timestamp := keyspan.Merge([]keyspan.Span{drawSpan(1), drawSpan(2), drawSpan(1 + random.IntN(20))}), hlc.Timestamp(0)
-			switch kind := random.IntN(20); {
+			kind, name := random.IntN(20), []string{"", "first", "second"}[random.IntN(3)]
+			switch {
 			case kind == 0:
 				retained := drawSpan(keyCount)
 				set, spans = set.ClipTo(retained), retained.ListKeysOutside()
+			case kind < 4:
+				set = set.RemoveName(spans, name)
 			case kind < 7:
 				set = set.RemoveSpans(spans)
 			default:
-				set, timestamp = set.AddSpans(spans, step+1), step+1
+				set, timestamp = set.AddSpans(spans, name, step+1), step+1
 			}
 			var err error
 			set, err = ImportSegments(set.ListSegments())
@@ -48,12 +52,21 @@ func TestSetMatchesAnArrayOfKeys(t *testing.T) {
 			listed := slices.Collect(set.ListSeals(listedSpan))
 			for index, key := range bounds[:keyCount] {
 				if slices.ContainsFunc(spans, func(span keyspan.Span) bool { return span.ContainsKey(key) }) {
-					expected[index] = timestamp
+					others := slices.DeleteFunc(expectedNames[index], func(other string) bool { return other == name })
+					switch {
+					case timestamp != 0:
+						expected[index], expectedNames[index] = timestamp, slices.Sorted(slices.Values(append(others, name)))
+					case kind > 0 && kind < 4 && len(others) > 0:
+						expectedNames[index] = others
+					default:
+						expected[index], expectedNames[index] = 0, nil
+					}
 				}
 				require.True(t, set.ContainsKey(key) == (expected[index] != 0), "seed %d, step %d, key %d", seed, step, index)
 				position := slices.IndexFunc(listed, func(seal Seal) bool { return seal.ContainsKey(key) })
 				require.True(t, (position >= 0) == (expected[index] != 0 && listedSpan.ContainsKey(key)))
 				require.True(t, position < 0 || listed[position].Timestamp == expected[index])
+				require.True(t, position < 0 || slices.Equal(listed[position].ListNames(), expectedNames[index]))
 			}
 			require.Len(t, slices.Collect(set.ListSeals(keyspan.Span{})), set.GetCount())
 			maxBlockCount = max(maxBlockCount, len(set.getBlocks()))
@@ -72,13 +85,13 @@ func sealEvenTenants(sealCount int) (set *Set) {
 	for index := range spans {
 		spans[index] = makeTenantSpan(2 * index)
 	}
-	return set.AddSpans(spans, 1)
+	return set.AddSpans(spans, "offboarding", 1)
 }
 
 func TestOneChangeAmongAMillionSealsRewritesOneBlock(t *testing.T) {
 	before := sealEvenTenants(1_000_000)
 	added := makeTenantSpan(777_777)
-	after := before.AddSpans([]keyspan.Span{added}, 2)
+	after := before.AddSpans([]keyspan.Span{added}, "added", 2)
 	require.False(t, before.ContainsKey(added.Start))
 	require.True(t, after.ContainsKey(added.Start))
 	stored, writtenBytes := before.ListSegments(), 0
@@ -125,6 +138,6 @@ func BenchmarkContainsKey(b *testing.B) {
 func BenchmarkAddSpanToAMillion(b *testing.B) {
 	set := sealEvenTenants(1_000_000)
 	for b.Loop() {
-		set.AddSpans([]keyspan.Span{makeTenantSpan(2*rand.IntN(1_000_000) + 1)}, 2)
+		set.AddSpans([]keyspan.Span{makeTenantSpan(2*rand.IntN(1_000_000) + 1)}, "added", 2)
 	}
 }

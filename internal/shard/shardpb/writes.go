@@ -50,7 +50,7 @@ func ListSpans(request *pb.WriteRequest) []*pb.Span {
 func NewEmptyPart(request *pb.WriteRequest) *pb.WriteRequest {
 	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
 	if IsSealing(request) {
-		part.Purge = &pb.PurgeOptions{Seal: true, Fence: request.Purge.Fence}
+		part.Purge = &pb.PurgeOptions{Seal: true, SealName: request.Purge.SealName, Fence: request.Purge.Fence}
 	}
 	return part
 }
@@ -80,7 +80,7 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	}
 	if change := request.GetSealChange(); change != nil {
 		if clipped := change.Span.GetKeySpan().Intersect(span); !clipped.IsEmpty() {
-			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence}
+			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Name: change.Name}
 		}
 	}
 	if len(part.Mutations)+len(part.RangeDeletes) == 0 && part.SealChange == nil {

@@ -21,6 +21,7 @@ from tidemark._errors import (
     TwoSuccessorsError,
     UnavailableError,
 )
+from tidemark._seals import Seal
 from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
 from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, PURGE_STATE_UNDONE, Purge
 
@@ -47,6 +48,7 @@ __all__ = [
     "PreconditionFailedError",
     "Purge",
     "Row",
+    "Seal",
     "SealedError",
     "Span",
     "TidemarkError",

@@ -32,6 +32,7 @@ from tidemark._errors import (
     UnfinishedChangeError,
 )
 from tidemark._retry import AttemptError, Retry, Sequencer
+from tidemark._seals import Seal, join_seals
 from tidemark._types import (
     Key,
     MultiGetResult,
@@ -379,20 +380,24 @@ class Client:
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 
-    def create_seal(self, span: Span) -> int:
+    def create_seal(self, span: Span, *, name: str | EllipsisType = ...) -> int:
         """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
 
-        After OutcomeUnknownError, the whole span or none of it is sealed.
+        Without a name, the seal gets a unique one. After OutcomeUnknownError, the whole span or none of it is sealed.
         """
-        return self._change_seal("Purges/CreateSeal", span)
+        request = purges_pb2.SealRequest(span=encode_span(span), name="" if name is ... else check_text("name", name))
+        return self._change_seal("Purges/CreateSeal", request)
 
-    def remove_seal(self, span: Span) -> None:
+    def remove_seal(self, span: Span, *, name: str) -> None:
+        """End the seal with that name within span, on all of its keys or on none. A key that has another seal stays sealed."""
+        self._change_seal("Purges/RemoveSeal", purges_pb2.SealRequest(span=encode_span(span), name=check_text("name", name)))
+
+    def remove_all_seals(self, span: Span) -> None:
         """Unseal every key of span, whichever calls sealed it. It applies to the whole span or to none of it."""
-        self._change_seal("Purges/RemoveSeal", span)
+        self._change_seal("Purges/RemoveSeal", purges_pb2.SealRequest(span=encode_span(span), removes_all=True))
 
-    def _change_seal(self, method: str, span: Span) -> int:
-        request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
-        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
+    def _change_seal(self, method: str, request: purges_pb2.SealRequest) -> int:
+        request.id.CopyFrom(kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns()))
         retry = Retry(self._timeout, self._connection.binding)
         try:
             while True:
@@ -413,17 +418,21 @@ class Client:
 
     def list_seals(self, span: Span) -> list[Span]:
         """Return the sealed keys of span, as sorted spans that neither overlap nor touch."""
+        parts = (purges_pb2.NamedSeal(span=part) for page in self._read_seal_pages(span) for part in page.seals)
+        return [seal.span for seal in join_seals(parts)]
+
+    def list_named_seals(self, span: Span) -> list[Seal]:
+        """Return the parts of the seals that lie in span, by start key and then by name."""
+        return join_seals(part for page in self._read_seal_pages(span) for part in page.named_seals)
+
+    def _read_seal_pages(self, span: Span) -> Iterator[purges_pb2.ListSealsResponse]:
         request = purges_pb2.ListSealsRequest(span=encode_span(span))
-        seals: list[kv_pb2.Span] = []
         binding = self._connection.binding
         while True:
             page = self._read_message("Purges/ListSeals", request, purges_pb2.ListSealsResponse, binding)
-            if seals and page.seals and seals[-1].end == page.seals[0].start:
-                page.seals[0].start, page.seals[0].unbounded_start = seals[-1].start, seals[-1].unbounded_start
-                seals.pop()
-            seals += page.seals
+            yield page
             if not page.HasField("remaining_span"):
-                return [decode_span(seal) for seal in seals]
+                return
             request.span.CopyFrom(page.remaining_span)
 
     def _read_message(self, method: str, request: Message, response_type: type[Response], binding: Binding | None = None) -> Response:

@@ -153,17 +153,19 @@ class WriteRequest(_message.Message):
     def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
 
 class SealChange(_message.Message):
-    __slots__ = ("span", "is_removal", "fence")
+    __slots__ = ("span", "is_removal", "fence", "name")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     IS_REMOVAL_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
     span: Span
     is_removal: bool
     fence: int
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ...) -> None: ...
+    name: str
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "lists_keys")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "lists_keys", "seal_name")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -177,6 +179,7 @@ class PurgeOptions(_message.Message):
     RELEASES_CLAIM_FIELD_NUMBER: _ClassVar[int]
     RUN_ID_FIELD_NUMBER: _ClassVar[int]
     LISTS_KEYS_FIELD_NUMBER: _ClassVar[int]
+    SEAL_NAME_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_large: bool
     principal: str
@@ -190,7 +193,8 @@ class PurgeOptions(_message.Message):
     releases_claim: bool
     run_id: int
     lists_keys: bool
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., lists_keys: bool = ...) -> None: ...
+    seal_name: str
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., lists_keys: bool = ..., seal_name: _Optional[str] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")

@@ -230,20 +230,34 @@ class GetFenceRequest(_message.Message):
     def __init__(self, seal_spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ...) -> None: ...
 
 class SealRequest(_message.Message):
-    __slots__ = ("span", "id", "fence")
+    __slots__ = ("span", "id", "fence", "name", "removes_all")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REMOVES_ALL_FIELD_NUMBER: _ClassVar[int]
     span: _kv_pb2.Span
     id: _kv_pb2.RequestId
     fence: _kv_pb2.Fence
-    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
+    name: str
+    removes_all: bool
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., name: _Optional[str] = ..., removes_all: bool = ...) -> None: ...
 
 class SealResponse(_message.Message):
-    __slots__ = ("timestamp",)
+    __slots__ = ("timestamp", "name")
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
-    def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
+    name: str
+    def __init__(self, timestamp: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+
+class NamedSeal(_message.Message):
+    __slots__ = ("name", "span")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    span: _kv_pb2.Span
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ...) -> None: ...
 
 class ListSealsRequest(_message.Message):
     __slots__ = ("span",)
@@ -252,12 +266,14 @@ class ListSealsRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ...) -> None: ...
 
 class ListSealsResponse(_message.Message):
-    __slots__ = ("seals", "remaining_span")
+    __slots__ = ("seals", "remaining_span", "named_seals")
     SEALS_FIELD_NUMBER: _ClassVar[int]
     REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
+    NAMED_SEALS_FIELD_NUMBER: _ClassVar[int]
     seals: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Span]
     remaining_span: _kv_pb2.Span
-    def __init__(self, seals: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., remaining_span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ...) -> None: ...
+    named_seals: _containers.RepeatedCompositeFieldContainer[NamedSeal]
+    def __init__(self, seals: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., remaining_span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., named_seals: _Optional[_Iterable[_Union[NamedSeal, _Mapping]]] = ...) -> None: ...
 
 class GCHold(_message.Message):
     __slots__ = ("id", "timestamp", "expiration_timestamp", "principal")

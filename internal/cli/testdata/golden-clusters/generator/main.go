@@ -194,7 +194,12 @@ func (generator *generator) writeEveryKind(round int) {
 	runWrite("put", sealedPrefix+"1", "offboarded")
 	generator.recordCommit(generator.recordCommand(writeFields, "",
 		"delete-range", "--prefix", sealedPrefix, "--seal", "--name", "sealed-"+suffix, "--yes"))
-	generator.runCommand("", "seal", "remove", "--prefix", sealedPrefix+"open/")
+	removal := []string{"seal", "remove", "--prefix", sealedPrefix + "open/"}
+	usage := requireValue(exec.Command(generator.binary, "seal", "remove", "--help").Output())
+	if strings.Contains(string(usage), "NAME") { // Seals have names from format version 6.
+		removal = append(removal, "sealed-"+suffix)
+	}
+	generator.runCommand("", removal...)
 	generator.runCommand("", "hold", "create", "--prefix", sealedPrefix, "--name", "legal-hold-"+suffix)
 	generator.expected.LegalHolds = append(generator.expected.LegalHolds, "legal-hold-"+suffix)
 	// A hold splits shards at its bounds.
