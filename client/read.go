@@ -27,8 +27,6 @@ type GetResult struct {
 	Row           Row
 	Found         bool
 	ReadTimestamp Timestamp
-	// SourceTimestamp is the argument of Batch.SetSourceTimestamp in the row's write, or zero. MultiGet leaves it zero.
-	SourceTimestamp Timestamp
 }
 
 // ScanOptions selects the state and the rows that a scan reads.
@@ -80,7 +78,7 @@ func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOpti
 	call.done = func(response *pb.Response, err error) {
 		result := GetResult{ReadTimestamp: Timestamp(response.GetGet().GetReadTimestamp())}
 		if row := response.GetGet().GetRow(); row != nil {
-			result.Found, result.SourceTimestamp = true, Timestamp(response.Get.SourceTimestamp)
+			result.Found = true
 			result.Row = Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Timestamp: Timestamp(row.Timestamp)}
 		}
 		done(result, err)

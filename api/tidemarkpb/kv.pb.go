@@ -1193,10 +1193,8 @@ type GetResponse struct {
 	// Unset if the key is absent.
 	Row           *Row   `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	// The Precondition.source_timestamp that the row's write has stored, or zero.
-	SourceTimestamp uint64 `protobuf:"fixed64,3,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -1239,13 +1237,6 @@ func (x *GetResponse) GetRow() *Row {
 func (x *GetResponse) GetReadTimestamp() uint64 {
 	if x != nil {
 		return x.ReadTimestamp
-	}
-	return 0
-}
-
-func (x *GetResponse) GetSourceTimestamp() uint64 {
-	if x != nil {
-		return x.SourceTimestamp
 	}
 	return 0
 }
@@ -2912,11 +2903,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
-	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"\x83\x01\n" +
+	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"^\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12)\n" +
-	"\x10source_timestamp\x18\x03 \x01(\x06R\x0fsourceTimestamp\"d\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestampJ\x04\b\x03\x10\x04\"d\n" +
 	"\x0fMultiGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +

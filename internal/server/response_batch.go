@@ -92,7 +92,7 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 			referenced.owner = response
 		}
 	} else if len(row.GetValue()) >= minReferencedBytes {
-		getPrefix := pb.GetResponse{ReadTimestamp: response.Get.ReadTimestamp, SourceTimestamp: response.Get.SourceTimestamp}
+		getPrefix := pb.GetResponse{ReadTimestamp: response.Get.ReadTimestamp}
 		rowPrefix := pb.Row{Key: row.Key, Timestamp: row.Timestamp}
 		rowBytes := rowPrefix.SizeVT() + getFieldBytes(len(row.Value))
 		getBytes := getPrefix.SizeVT() + getFieldBytes(rowBytes)

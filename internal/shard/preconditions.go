@@ -1,13 +1,9 @@
 package shard
 
 import (
-	"bytes"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/lsm"
-	"github.com/wilvane/tidemark/internal/table"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // evaluatePrecondition returns the failure of precondition at timestamp, or a zero result if it is met.
@@ -18,47 +14,8 @@ func evaluatePrecondition(view *lsm.View, precondition *pb.Precondition, timesta
 	if err != nil || precondition.IfAbsent && isFound || precondition.IfTimestamp != 0 && precondition.IfTimestamp != uint64(version) {
 		return failed, err
 	}
-	match := precondition.IfNotPurged
-	if match == nil {
-		return storedResult{}, nil
-	}
-	// Replicas drop the tombstones and point deletes at or below the GC threshold at different times.
-	committedAfter := max(hlc.Timestamp(match.CommittedAfter), gcThreshold)
-	if view.IsCoveredAfter(precondition.Key, hlc.Timestamp(match.VersionTimestamp), committedAfter) {
-		return failed, nil
-	}
-	lastWrite, source := version, row.GetSourceTimestamp()
-	if !isFound && (match.IncludesPointDeletes || match.IncludesUndos) {
-		if lastWrite, source, err = view.FindPointDelete(precondition.Key, timestamp); err != nil {
-			return failed, err
-		}
-	}
-	if lastWrite > committedAfter && isLastWriteMatched(match, source, !isFound) {
-		return failed, nil
-	}
-	if match.RequiresHistory && !isFound && hlc.Timestamp(match.CommittedAfter) < gcThreshold ||
-		match.CheckedThrough != 0 && hlc.Timestamp(match.CheckedThrough) < gcThreshold {
-		return storedResult{code: pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, timestamp: gcThreshold}, nil
+	if precondition.IfNotPurged != nil {
+		return evaluatePurgeMatch(view, precondition, row, timestamp, gcThreshold)
 	}
 	return storedResult{}, nil
-}
-
-// isLastWriteMatched reports whether match selects a put or point delete with the source timestamp source.
-func isLastWriteMatched(match *pb.PurgeMatch, source hlc.Timestamp, isDelete bool) bool {
-	if source == 0 {
-		return isDelete && match.IncludesPointDeletes
-	}
-	if isDelete && source&pb.SourceTimestampFlag != 0 {
-		// With requires_history, the matched version is one of the key's earlier ones.
-		return match.IncludesUndos && (match.RequiresHistory || uint64(source&^pb.SourceTimestampFlag) == match.VersionTimestamp)
-	}
-	return match.IncludesUndos && uint64(source) == match.VersionTimestamp
-}
-
-// getVersionID returns the ID of the version that request gives key. crossShardID is zero unless request crosses shards.
-func getVersionID(request *pb.WriteRequest, key []byte, crossShardID tombstone.RequestID) tombstone.RequestID {
-	if source := request.Precondition.GetSourceTimestamp(); source != 0 && crossShardID == (tombstone.RequestID{}) && bytes.Equal(key, request.Precondition.Key) {
-		return table.MakeSourceID(hlc.Timestamp(source))
-	}
-	return crossShardID
 }

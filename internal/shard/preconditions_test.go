@@ -46,7 +46,7 @@ func TestPreconditionOnPointDeletes(t *testing.T) {
 
 func TestPreconditionOnUndos(t *testing.T) {
 	t.Parallel()
-	const flag = pb.SourceTimestampFlag
+	const flag = sourceTimestampFlag
 	for _, test := range []struct {
 		undo                                      string
 		source, version, committedAfter           uint64

@@ -76,7 +76,7 @@ func (machine *Machine) TryGet(key []byte, readTimestamp hlc.Timestamp, mode lsm
 		return nil, fmt.Errorf("get at timestamp %d: %w", readTimestamp, err)
 	}
 	response := getResponses.Get().(*pb.Response)
-	response.Get.ReadTimestamp, response.Get.SourceTimestamp = uint64(readTimestamp), uint64(entry.GetSourceTimestamp())
+	response.Get.ReadTimestamp = uint64(readTimestamp)
 	if isFound {
 		row := unusedRows.Get().(*pb.Row)
 		row.Key, row.Value, row.Timestamp, response.Get.Row = key, entry.Value, uint64(entry.Timestamp), row

@@ -85,7 +85,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	history.activeCount++
 	finish := func(response *pb.Response) {
 		record.CutoffTime = cmp.Or(record.CutoffTime, cluster.getCutoffTime(write))
-		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && write.Precondition.GetIfNotPurged() == nil {
+		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			record.HasFailedPrecondition, record.FoundTimestamp = true, response.Error.Timestamp
 		}
 		cluster.recordOutcome(record, response)

@@ -229,14 +229,12 @@ class GetRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("row", "read_timestamp", "source_timestamp")
+    __slots__ = ("row", "read_timestamp")
     ROW_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
-    SOURCE_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     row: Row
     read_timestamp: int
-    source_timestamp: int
-    def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
+    def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
 class MultiGetRequest(_message.Message):
     __slots__ = ("keys", "read_timestamp", "strict")
