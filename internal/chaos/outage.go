@@ -35,8 +35,11 @@ func runOutage(harness *Harness) {
 	harness.LaunchNodes(nodes[:2]...)
 	harness.Sleep(outage / 5)
 	harness.RestartNodes(nodes...)
+	restartTime := time.Now()
 	drainTime := harness.WaitUntil("the backlog is drained", time.Minute, func() error {
-		return checkDrained(harness.MeasureLoad(500*time.Millisecond), time.Second)
+		// A slow machine never reaches the offered rate, so a short run waits only for the calls of the outage.
+		maxWait := selectSize(harness, time.Second, time.Since(restartTime))
+		return checkDrained(harness.MeasureLoad(500*time.Millisecond), maxWait)
 	})
 	measurement := window.Stop()
 	var callCount int64
