@@ -14,8 +14,6 @@ import (
 const (
 	// unrankedRank follows the ranks that a leader assigns. ineligibleRank is added on a node that should not lead.
 	unrankedRank, ineligibleRank = 4, 5
-	// maxYieldedTermCount is the number of terms without a commit in which a replica waits for a candidate with an older log.
-	maxYieldedTermCount = 3
 	// leaderQueryInterval bounds how often a follower asks whether its leader still leads.
 	leaderQueryInterval = 200 * time.Millisecond
 )
@@ -220,8 +218,8 @@ func (elector *elector) observeCandidate(request *raft.Message) {
 	isUpToDate := replica.raft.IsLogUpToDate(request.Index, request.LogTerm)
 	canWin := request.Term > term && isUpToDate && (replica.raft.GetRole() != raft.PreCandidate || elector.isBetterCandidate(request))
 	now := replica.host.Loop.GetMonotonicTime()
-	// A candidate with an older log can win every PreVote through a voter whose disk is too slow to vote.
-	yieldsToVote := isVote && request.Term >= term && (isUpToDate || request.Term-replica.getCommitTerm() <= maxYieldedTermCount)
+	// A candidate with an older log gets no time: it can win every PreVote through a voter whose disk is too slow to vote.
+	yieldsToVote := isVote && request.Term >= term && isUpToDate
 	if (canWin || yieldsToVote) && elector.schedule.Yield(request.From, request.Term, isVote, now) {
 		replica.raft.ForgetLeader()
 	}
