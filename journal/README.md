@@ -169,7 +169,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](bug-split-blocks-full-follower.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
-| [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
+| [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | fixed |
 | [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | fixed |
@@ -193,7 +193,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | outside the fault model |
-| [The old limits of purges applied after a crash](bug-old-limits-after-crash.md) | partly fixed |
+| [The old limits of purges applied after a crash](bug-old-limits-after-crash.md) | fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [After a recovery of the directory, a rerun removed newer rows](bug-recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
@@ -215,7 +215,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | fixed |
 | [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | outside the fault model |
-| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | unfixable |
+| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | fixed |
 | [A receipt stays erased while a restored disk that never reported holds the rows](bug-unreported-restored-disk.md) | unfixable |
 | [An abandoned purge with a seal removed the rows written since](bug-abandoned-sealed-purge.md) | fixed |
 | [A named purge that was refused after an abort kept its name and cutoff](bug-aborted-purge-keeps-name.md) | fixed |

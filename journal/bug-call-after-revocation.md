@@ -10,6 +10,6 @@ lies outside that write: drains, transfers, splits, `recover` and `upgrade final
 user with a long queue of them could then block its own revocation. A move or pre-split that has begun continues, and a message of an
 awaited call that has already timed out inside the cluster is not recalled.
 
-**Tests.** `TestRevocationRefusesDelayedFencedChange`, `TestRevocationWaitsForAdministration`, `TestQueuedHoldsFollowChangesOfRoles`.
+**Tests.** `TestRevocationRefusesDelayedFencedChange`, `TestQueuedHoldsFollowChangesOfRoles`.
 
-**Cost.** A revocation can wait for an administration call in progress; not measured.
+**Later.** The wait for those administration calls [went with the confirmation by every node](revocation.md#shards-log-the-version).

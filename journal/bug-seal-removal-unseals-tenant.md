@@ -1,13 +1,13 @@
 # Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile
 
-State: unfixable
+State: fixed
 
 **Found by:** the project's own review, as a limit of the seal that [excludes edits during a purge](bug-edit-survives-purge.md).
 
 **How it showed:** In a simulated cluster, a span was sealed, a part of it was purged with a seal, and the first seal was removed. A put in
 that part then succeeded.
 
-**Cause:** A removal does not say which seal it means, and unseals every key of its span, as the manual promises.
+**Cause:** A removal did not say which seal it meant, and unsealed every key of its span, as the manual promised.
 
 **Why no default is right:** Take three calls in turn: `CreateSeal` of a span, a purge with a seal of all or a part of it, and `RemoveSeal` of the span.
 
@@ -19,7 +19,7 @@ Both runs can use one user or none, one client object, or one process for each c
 
 | Default | Fails |
 |---|---|
-| The removal unseals every key (the current one) | Run 1 |
+| The removal unseals every key (until format version 5) | Run 1 |
 | Seals nest, are counted, or a purge's seal outlasts a removal of a temporary one | Run 2: an acknowledged removal leaves keys sealed, against the promise of every release with seals |
 | The removal is refused | Both: the job's span, or the reopened tenant, stays sealed |
 | The purge waits for the removal, or is refused | Run 2, whose removal follows the purge |
@@ -34,6 +34,7 @@ a Python argument, a second set of seals to check for each put, `owned_seals` in
 Rejected on paper: removing only the seals with the timestamp that `CreateSeal` returned. That is a new argument too, a creation overwrites the
 timestamps of earlier seals, and two temporary seals that overlap would still end each other.
 
-**Workaround:** Remove only the parts that were not sealed before, and offboard nothing in the span meanwhile, or repeat that purge with a seal under a new name afterwards.
+**Fix:** [Every seal has a name](seals.md#names), and a removal must give one or ask for all. The argument above had called the bug unfixable, because it took a
+refusal to be as bad as a wrong answer. A refused removal leaves keys sealed and says so, and its caller needs one more argument.
 
-**Test:** `TestTenantThatIsOffboardedDuringAnotherPurgeStaysSealed` in `internal/simulation`, which is expected to fail.
+**Tests:** `TestTenantThatIsOffboardedDuringAnotherPurgeStaysSealed` in `internal/simulation`, and `TestSealRemovalEndsOnlyTheNamedSeal` in `internal/cli`.

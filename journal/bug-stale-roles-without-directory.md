@@ -1,6 +1,6 @@
 # A node that cannot reach the directory enforces old roles without a time limit
 
-State: open
+State: fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -9,6 +9,7 @@ fails while any node is silent, so one dead node keeps every revocation from suc
 
 **Cause:** Roles are cached without a lease, and a revocation needs the answer of every node.
 
-**What is left:** No fix was attempted. A lease would bound the time, but would make every request depend on the directory and on clocks.
+**Fix:** [Every shard logs the version of the roles](revocation.md#shards-log-the-version). A lease would have bounded the time, but would have made
+every request depend on the directory and on clocks.
 
 **Test:** `TestRevokedUserIsRefusedByANodeThatCannotReachTheDirectory` in `internal/simulation`.

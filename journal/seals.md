@@ -45,6 +45,24 @@ So a million seals in one shard are not free. CPU time of `Apply` for each 200-b
 | 1,024 | 510, 349, 358 ns | 669, 600, 693 ns |
 | 262,144 | 370, 434, 570 ns | 1,910, 2,243, 2,394 ns |
 
+## Names
+
+A removal used to [end the seals of other callers](bug-seal-removal-unseals-tenant.md).
+
+| Option | Verdict |
+|---|---|
+| An optional owner, in a second set | Removed earlier: callers without it kept the bug, and each put made two searches. |
+| Refuse creations without a name too | Rejected: a creation cannot unseal anything, so that would break offboarding programs for no gain. They get a unique name. |
+| Derive the default name from the span | Rejected: two jobs on one span would end each other's seal. |
+| One set of disjoint spans, each with its list of names | Chosen. A put reads only the bounds. Bit 63 of the timestamp marks the list, so old blocks need no migration. |
+
+Unique names make a repeated creation grow the list, hence the limit of 64 for each key. Fences still compare keys and ignore names, which
+only causes retries. Joining the parts of a lasting seal after a removal was dropped: parts in two blocks would keep separate timestamps,
+so the result of a fence would depend on the layout of blocks.
+
+In three alternating runs on a busy machine, a lookup among 1,000 seals took 134 to 154 ns without names and 114 to 128 ns with them.
+Among a million seals with 262,144 writing tenants, it took 668 to 871 ns and 637 to 804 ns.
+
 ## Tests
 
 `go test ./internal/simulation -run TestOffboardedTenant -offboardings 1000` passed 1,000 of 1,000 trials.
