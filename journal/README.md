@@ -120,6 +120,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [An auditor that shares nothing with the system](audit.md)
 - [Review of deletion semantics](deletion-review.md)
 - [Review of the durability and identity fixes](durability-review.md)
+- [Tests that pass on a busy machine](reliable-tests.md)
 - [Test results of release 0.1.0](results-of-0.1.0.md)
 - [Review of replication and the cutoff fence](replication-review.md)
 - [Contradictions in the manual](contradictions.md)
