@@ -20,6 +20,15 @@ func TestNodeThatLacksAReplicaIsNotReadyAndNoDrainCountsIt(t *testing.T) {
 	cluster.restartNodes(cluster.nodes...)
 	cluster.waitUntilSettled()
 	cluster.writeLargeRows(6)
+	// The rate limit delays only rows that are in a checkpoint. Otherwise the data shard can be copied as fast as the directory.
+	for _, target := range cluster.nodes {
+		target.process.Post(func() {
+			for _, replica := range target.Store.AppendReplicas(nil) {
+				replica.RequestCheckpoint()
+			}
+		})
+	}
+	cluster.world.RunFor(5 * time.Second)
 	drained, emptied := cluster.nodes[2], cluster.nodes[3]
 	cluster.killNodes(emptied)
 	require.NoError(t, emptied.disk.Remove("data/tables/MANIFEST"))
