@@ -72,3 +72,25 @@ func TestReceiptShowsOnlyTheKeysThatTheUserMayAccess(t *testing.T) {
 	require.Contains(t, listed, "chat/2")
 	require.NotContains(t, listed, "secret")
 }
+
+func TestReceiptStateCoversTheKeysThatTheUserCannotSee(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureClusterWithOptions(t, local.Options{Settings: []string{"--history=2s", "--erasure-deadline=4s"}})
+	cluster.requireExit(exitSuccess, "role", "grant", "chat", "read", "--prefix", "chat/")
+	cluster.requireExit(exitSuccess, "role", "assign", "chat", "app")
+	cluster.requireExit(exitSuccess, "hold", "create", "--prefix", "secret/", "--name", "secret-case")
+	cluster.requireExit(exitSuccess, "put", "secret/1", "message")
+	require.Equal(t, exitSuccess, cluster.runNamedDeletes("mixed", "{\"op\":\"delete_range\",\"prefix\":\"chat/a/\"}\n", "secret/1").exitCode)
+	require.Equal(t, exitSuccess, cluster.runNamedDeletes("unheld", "", "chat/a/1").exitCode)
+	cluster.requireExit(exitSuccess, "purge", "wait", "unheld")
+
+	user := commandRunner{t, append([]string{"--user", "app"}, cluster.globalArguments...)}
+	listed := runJSON[struct{ Purges []purgeRecord }](user, "purge", "list", "--prefix", "chat/").Purges
+	for _, receipt := range []purgeRecord{runJSON[purgeRecord](user, "purge", "status", "mixed"), listed[1]} {
+		require.Equal(t, []string{"mixed", "committed"}, []string{receipt.Name, receipt.State})
+		require.Equal(t, "gc_hold", receipt.Delays[0].Reason)
+		require.NotContains(t, fmt.Sprint(receipt), "secret")
+	}
+	cluster.requireExit(exitSuccess, "hold", "release", "secret-case")
+	user.requireExit(exitSuccess, "purge", "wait", "mixed")
+}

@@ -163,6 +163,18 @@ func (progress *Progress) listReadDelays(purge *pb.Purge) (delays []*pb.ErasureD
 	return delays
 }
 
+// RedactOtherHolds removes from the delays of purge the name of each hold that overlaps none of its remaining spans and keys.
+func (progress *Progress) RedactOtherHolds(purge *pb.Purge) {
+	for _, delay := range purge.Delays {
+		isVisible := func(hold *pb.Hold) bool {
+			return hold.Name == delay.HoldName && purge.OverlapsSpan(hold.Span.GetKeySpan())
+		}
+		if delay.HoldName != "" && !slices.ContainsFunc(progress.holds, isVisible) {
+			delay.HoldName, delay.Message = "", "a hold keeps other keys of the purge readable"
+		}
+	}
+}
+
 // GetUnheldWatermark returns the cluster's lowest watermark, except in the spans that a legal hold keeps from
 // rising further, or zero if it is unknown.
 func (service *Service) GetUnheldWatermark() hlc.Timestamp {

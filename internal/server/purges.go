@@ -57,15 +57,19 @@ func (service *purgeService) listVisibleKeys(ctx context.Context, keys [][]byte)
 	})
 }
 
-// hideKeys removes the keys that the caller may not see from receipt. It reports whether the caller may see the rest, which
-// needs all of the spans or, in a receipt without spans, all of the keys.
-func (service *purgeService) hideKeys(ctx context.Context, receipt *pb.Purge) (isVisible bool) {
-	keyCount := len(receipt.Keys)
-	receipt.Keys = service.listVisibleKeys(ctx, receipt.Keys)
+// isReceiptVisible reports whether the caller may see all spans of receipt or, if it has none, all of its keys.
+func (service *purgeService) isReceiptVisible(ctx context.Context, receipt *pb.Purge) bool {
 	if len(receipt.Spans) == 0 {
-		return len(receipt.Keys) == keyCount
+		return len(service.listVisibleKeys(ctx, receipt.Keys)) == len(receipt.Keys)
 	}
 	return service.authorizeSpans(ctx, receipt.Spans...) == nil
+}
+
+// describeForCaller sets the state of receipt from all of its keys, and then removes those that the caller may not see.
+func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *purge.Progress) {
+	progress.DescribeErasure(receipt)
+	receipt.Keys = service.listVisibleKeys(ctx, receipt.Keys)
+	progress.RedactOtherHolds(receipt)
 }
 
 func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
@@ -84,7 +88,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if found == nil {
 		return nil, errNotFound
 	}
-	if !service.hideKeys(ctx, found) { // The authorizer's message would reveal the spans.
+	if !service.isReceiptVisible(ctx, found) { // The authorizer's message would reveal the spans.
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"user %q may not read or range-delete all spans of the purge, or has no access to one of its keys", getCaller(ctx).Name)
 	}
@@ -92,7 +96,8 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
-	if progress.DescribeErasure(found); found.State != pb.PurgeState_PURGE_STATE_ERASED {
+	service.describeForCaller(ctx, found, progress)
+	if found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, nil
 	}
 	if hasReceipt, err := service.catalog.AddErasureTime(ctx, found, progress); !hasReceipt {
@@ -152,15 +157,18 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 	if err != nil {
 		return nil, err
 	}
-	if !service.isMonitor(ctx) {
-		for _, listed := range response.Purges {
-			if !service.hideKeys(ctx, listed) {
-				listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
-				listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).GetRangeDeletes()
-			}
-		}
+	progress, err := callDirectory(ctx, service.server, service.server.node.Purges.GetProgress)
+	if err != nil {
+		return nil, err
 	}
-	return response, service.server.describeErasure(ctx, response.Purges...)
+	for _, listed := range response.Purges {
+		if !service.isReceiptVisible(ctx, listed) {
+			listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
+			listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).GetRangeDeletes()
+		}
+		service.describeForCaller(ctx, listed, progress)
+	}
+	return response, nil
 }
 
 // listRecentPurges returns up to limit purges, newest first, without authorization.
