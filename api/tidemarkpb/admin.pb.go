@@ -105,8 +105,6 @@ type NodeStatus struct {
 	Replicas []*ReplicaStatus   `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The highest lag_nanoseconds of its replicas.
 	LagNanoseconds uint64 `protobuf:"varint,21,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
-	// What the node has discarded since its process started, because a recovery gave it up.
-	GivenUpWrites []string `protobuf:"bytes,40,rep,name=given_up_writes,json=givenUpWrites,proto3" json:"given_up_writes,omitempty"`
 	// The shards of which the node is a voter, but has no running replica, after a loss of data that it has recorded.
 	LostShardIds  []uint64 `protobuf:"varint,41,rep,packed,name=lost_shard_ids,json=lostShardIds,proto3" json:"lost_shard_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,13 +286,6 @@ func (x *NodeStatus) GetLagNanoseconds() uint64 {
 		return x.LagNanoseconds
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetGivenUpWrites() []string {
-	if x != nil {
-		return x.GivenUpWrites
-	}
-	return nil
 }
 
 func (x *NodeStatus) GetLostShardIds() []uint64 {
@@ -541,7 +532,7 @@ type ClusterStatus struct {
 	NodeId uint32 `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The available shards that refuse puts.
 	PutRefusingShardCount uint32 `protobuf:"varint,11,opt,name=put_refusing_shard_count,json=putRefusingShardCount,proto3" json:"put_refusing_shard_count,omitempty"`
-	// Why the cluster tolerates fewer failures than usual even when every node runs, and the nodes' given_up_writes.
+	// Why the cluster tolerates fewer failures than usual even when every node runs, and what delays erasure.
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The cluster is a successor, and FinishRecovery has not been called.
 	IsRecoveryUnfinished bool `protobuf:"varint,45,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
@@ -688,7 +679,7 @@ type ShardStatus struct {
 	MissingNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=missing_node_ids,json=missingNodeIds,proto3" json:"missing_node_ids,omitempty"`
 	// Voters that restarted and are not verified yet.
 	UnverifiedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=unverified_node_ids,json=unverifiedNodeIds,proto3" json:"unverified_node_ids,omitempty"`
-	// A majority answers, but cannot elect a leader without Recover, because voters are missing or have lost data.
+	// A majority answers, but cannot elect a leader without "tidemark recover", because voters are missing or have lost data.
 	NeedsRecovery bool `protobuf:"varint,6,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
 	// What is wrong with the shard, if anything.
 	Explanation string `protobuf:"bytes,7,opt,name=explanation,proto3" json:"explanation,omitempty"`
@@ -700,14 +691,10 @@ type ShardStatus struct {
 	DataLossNodeIds []uint32 `protobuf:"varint,10,rep,packed,name=data_loss_node_ids,json=dataLossNodeIds,proto3" json:"data_loss_node_ids,omitempty"`
 	// Verified voters that apply entries a second or more after their commit.
 	LaggingNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
-	// Set with needs_recovery. Pass it to Recover to accept the missing voters and the losses above.
-	RecoveryPermit *RecoveryPermit `protobuf:"bytes,12,opt,name=recovery_permit,json=recoveryPermit,proto3" json:"recovery_permit,omitempty"`
 	// Why the shard refuses puts although it is available. Normally empty.
-	PutRefusal string `protobuf:"bytes,13,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
-	// With needs_recovery: the shards that were split off after the state of every replica that answers. Recover discards them.
-	DiscardedShardIds []uint64 `protobuf:"varint,40,rep,packed,name=discarded_shard_ids,json=discardedShardIds,proto3" json:"discarded_shard_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	PutRefusal    string `protobuf:"bytes,13,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -817,25 +804,11 @@ func (x *ShardStatus) GetLaggingNodeIds() []uint32 {
 	return nil
 }
 
-func (x *ShardStatus) GetRecoveryPermit() *RecoveryPermit {
-	if x != nil {
-		return x.RecoveryPermit
-	}
-	return nil
-}
-
 func (x *ShardStatus) GetPutRefusal() string {
 	if x != nil {
 		return x.PutRefusal
 	}
 	return ""
-}
-
-func (x *ShardStatus) GetDiscardedShardIds() []uint64 {
-	if x != nil {
-		return x.DiscardedShardIds
-	}
-	return nil
 }
 
 type VerifyRequest struct {
@@ -1057,211 +1030,6 @@ func (x *ReplicaDigest) GetResumeKey() []byte {
 	return nil
 }
 
-// RecoveryPermit describes a shard's replicas at one moment. It permits one election among them, and is
-// void once one of them restarts or votes.
-type RecoveryPermit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Replicas      []*RecoveryReplica     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryPermit) Reset() {
-	*x = RecoveryPermit{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryPermit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryPermit) ProtoMessage() {}
-
-func (x *RecoveryPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryPermit.ProtoReflect.Descriptor instead.
-func (*RecoveryPermit) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RecoveryPermit) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *RecoveryPermit) GetReplicas() []*RecoveryReplica {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-type RecoveryReplica struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// Zero if the replica is missing.
-	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	HasLostData   bool   `protobuf:"varint,3,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryReplica) Reset() {
-	*x = RecoveryReplica{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryReplica) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryReplica) ProtoMessage() {}
-
-func (x *RecoveryReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryReplica.ProtoReflect.Descriptor instead.
-func (*RecoveryReplica) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RecoveryReplica) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *RecoveryReplica) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *RecoveryReplica) GetHasLostData() bool {
-	if x != nil {
-		return x.HasLostData
-	}
-	return false
-}
-
-type RecoverRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least one, each from ShardStatus.recovery_permit.
-	Permits       []*RecoveryPermit `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverRequest) Reset() {
-	*x = RecoverRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverRequest) ProtoMessage() {}
-
-func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
-func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RecoverRequest) GetPermits() []*RecoveryPermit {
-	if x != nil {
-		return x.Permits
-	}
-	return nil
-}
-
-type RecoverResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nodes that received the permits.
-	NodeIds       []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverResponse) Reset() {
-	*x = RecoverResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverResponse) ProtoMessage() {}
-
-func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
-func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *RecoverResponse) GetNodeIds() []uint32 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
 type FinishRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The successor that the statement is about, so that a delayed call cannot finish a later recovery.
@@ -1272,7 +1040,7 @@ type FinishRecoveryRequest struct {
 
 func (x *FinishRecoveryRequest) Reset() {
 	*x = FinishRecoveryRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1052,7 @@ func (x *FinishRecoveryRequest) String() string {
 func (*FinishRecoveryRequest) ProtoMessage() {}
 
 func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1065,7 @@ func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinishRecoveryRequest) GetClusterId() uint64 {
@@ -1315,7 +1083,7 @@ type FinishRecoveryResponse struct {
 
 func (x *FinishRecoveryResponse) Reset() {
 	*x = FinishRecoveryResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1095,7 @@ func (x *FinishRecoveryResponse) String() string {
 func (*FinishRecoveryResponse) ProtoMessage() {}
 
 func (x *FinishRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1108,7 @@ func (x *FinishRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type FinalizeVersionRequest struct {
@@ -1352,7 +1120,7 @@ type FinalizeVersionRequest struct {
 
 func (x *FinalizeVersionRequest) Reset() {
 	*x = FinalizeVersionRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1132,7 @@ func (x *FinalizeVersionRequest) String() string {
 func (*FinalizeVersionRequest) ProtoMessage() {}
 
 func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1145,7 @@ func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinalizeVersionRequest) GetVersion() uint32 {
@@ -1395,7 +1163,7 @@ type FinalizeVersionResponse struct {
 
 func (x *FinalizeVersionResponse) Reset() {
 	*x = FinalizeVersionResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1175,7 @@ func (x *FinalizeVersionResponse) String() string {
 func (*FinalizeVersionResponse) ProtoMessage() {}
 
 func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1188,7 @@ func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type GetFoundersRequest struct {
@@ -1433,7 +1201,7 @@ type GetFoundersRequest struct {
 
 func (x *GetFoundersRequest) Reset() {
 	*x = GetFoundersRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1213,7 @@ func (x *GetFoundersRequest) String() string {
 func (*GetFoundersRequest) ProtoMessage() {}
 
 func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1226,7 @@ func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFoundersRequest.ProtoReflect.Descriptor instead.
 func (*GetFoundersRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetFoundersRequest) GetReplicationFactor() uint32 {
@@ -1477,7 +1245,7 @@ type GetFoundersResponse struct {
 
 func (x *GetFoundersResponse) Reset() {
 	*x = GetFoundersResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1257,7 @@ func (x *GetFoundersResponse) String() string {
 func (*GetFoundersResponse) ProtoMessage() {}
 
 func (x *GetFoundersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1270,7 @@ func (x *GetFoundersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFoundersResponse.ProtoReflect.Descriptor instead.
 func (*GetFoundersResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetFoundersResponse) GetTokens() []string {
@@ -1522,7 +1290,7 @@ type CreateClusterRequest struct {
 
 func (x *CreateClusterRequest) Reset() {
 	*x = CreateClusterRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1302,7 @@ func (x *CreateClusterRequest) String() string {
 func (*CreateClusterRequest) ProtoMessage() {}
 
 func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1315,7 @@ func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterRequest.ProtoReflect.Descriptor instead.
 func (*CreateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateClusterRequest) GetTokens() []string {
@@ -1566,7 +1334,7 @@ type CreateClusterResponse struct {
 
 func (x *CreateClusterResponse) Reset() {
 	*x = CreateClusterResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1346,7 @@ func (x *CreateClusterResponse) String() string {
 func (*CreateClusterResponse) ProtoMessage() {}
 
 func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1359,7 @@ func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterResponse.ProtoReflect.Descriptor instead.
 func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateClusterResponse) GetClusterId() uint64 {
@@ -1618,7 +1386,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1398,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1411,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetProtocolVersion() uint32 {
@@ -1705,7 +1473,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1485,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1498,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeResponse) GetToken() string {
@@ -1816,7 +1584,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1596,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1609,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinRequest) GetToken() string {
@@ -1884,7 +1652,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1664,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1677,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinResponse) GetRegistration() []byte {
@@ -1933,7 +1701,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\x95\a\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xf3\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1959,12 +1727,11 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\x12 \x01(\x04R\x12diskAvailableBytes\x12A\n" +
 	"\bcounters\x18\x13 \x03(\v2%.tidemark.v1.NodeStatus.CountersEntryR\bcounters\x126\n" +
 	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x12'\n" +
-	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x12&\n" +
-	"\x0fgiven_up_writes\x18( \x03(\tR\rgivenUpWrites\x12$\n" +
+	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x12$\n" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa7\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b(\x10)\"\xa7\x04\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -2007,7 +1774,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x124\n" +
 	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x12-\n" +
-	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\"\xeb\x04\n" +
+	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\"\x81\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -2020,11 +1787,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12+\n" +
 	"\x12data_loss_node_ids\x18\n" +
 	" \x03(\rR\x0fdataLossNodeIds\x12(\n" +
-	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\x12D\n" +
-	"\x0frecovery_permit\x18\f \x01(\v2\x1b.tidemark.v1.RecoveryPermitR\x0erecoveryPermit\x12\x1f\n" +
+	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\x12\x1f\n" +
 	"\vput_refusal\x18\r \x01(\tR\n" +
-	"putRefusal\x12.\n" +
-	"\x13discarded_shard_ids\x18( \x03(\x04R\x11discardedShardIds\"\x8a\x01\n" +
+	"putRefusalJ\x04\b\f\x10\rJ\x04\b(\x10)\"\x8a\x01\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12+\n" +
@@ -2042,19 +1807,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x06 \x01(\fR\tresumeKey\"e\n" +
-	"\x0eRecoveryPermit\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x128\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1c.tidemark.v1.RecoveryReplicaR\breplicas\"v\n" +
-	"\x0fRecoveryReplica\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
-	"\rhas_lost_data\x18\x03 \x01(\bR\vhasLostData\"G\n" +
-	"\x0eRecoverRequest\x125\n" +
-	"\apermits\x18\x01 \x03(\v2\x1b.tidemark.v1.RecoveryPermitR\apermits\",\n" +
-	"\x0fRecoverResponse\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"6\n" +
+	"resume_key\x18\x06 \x01(\fR\tresumeKey\"6\n" +
 	"\x15FinishRecoveryRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x18\n" +
@@ -2102,12 +1855,11 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"maxVersion\"a\n" +
 	"\fJoinResponse\x12\"\n" +
 	"\fregistration\x18\x01 \x01(\fR\fregistration\x12-\n" +
-	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\xf1\x03\n" +
+	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\xab\x03\n" +
 	"\x05Admin\x12K\n" +
 	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12T\n" +
 	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +
-	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification0\x01\x12D\n" +
-	"\aRecover\x12\x1b.tidemark.v1.RecoverRequest\x1a\x1c.tidemark.v1.RecoverResponse\x12Y\n" +
+	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification0\x01\x12Y\n" +
 	"\x0eFinishRecovery\x12\".tidemark.v1.FinishRecoveryRequest\x1a#.tidemark.v1.FinishRecoveryResponse\x12\\\n" +
 	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\xb2\x02\n" +
 	"\tFormation\x12P\n" +
@@ -2128,7 +1880,7 @@ func file_api_tidemarkpb_admin_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_admin_proto_rawDescData
 }
 
-var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: tidemark.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 1: tidemark.v1.NodeStatus
@@ -2139,69 +1891,60 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),           // 6: tidemark.v1.VerifyRequest
 	(*ShardVerification)(nil),       // 7: tidemark.v1.ShardVerification
 	(*ReplicaDigest)(nil),           // 8: tidemark.v1.ReplicaDigest
-	(*RecoveryPermit)(nil),          // 9: tidemark.v1.RecoveryPermit
-	(*RecoveryReplica)(nil),         // 10: tidemark.v1.RecoveryReplica
-	(*RecoverRequest)(nil),          // 11: tidemark.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 12: tidemark.v1.RecoverResponse
-	(*FinishRecoveryRequest)(nil),   // 13: tidemark.v1.FinishRecoveryRequest
-	(*FinishRecoveryResponse)(nil),  // 14: tidemark.v1.FinishRecoveryResponse
-	(*FinalizeVersionRequest)(nil),  // 15: tidemark.v1.FinalizeVersionRequest
-	(*FinalizeVersionResponse)(nil), // 16: tidemark.v1.FinalizeVersionResponse
-	(*GetFoundersRequest)(nil),      // 17: tidemark.v1.GetFoundersRequest
-	(*GetFoundersResponse)(nil),     // 18: tidemark.v1.GetFoundersResponse
-	(*CreateClusterRequest)(nil),    // 19: tidemark.v1.CreateClusterRequest
-	(*CreateClusterResponse)(nil),   // 20: tidemark.v1.CreateClusterResponse
-	(*ProbeRequest)(nil),            // 21: tidemark.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 22: tidemark.v1.ProbeResponse
-	(*JoinRequest)(nil),             // 23: tidemark.v1.JoinRequest
-	(*JoinResponse)(nil),            // 24: tidemark.v1.JoinResponse
-	nil,                             // 25: tidemark.v1.NodeStatus.CountersEntry
-	nil,                             // 26: tidemark.v1.ProbeResponse.MemberAddressesEntry
-	(*Route)(nil),                   // 27: tidemark.v1.Route
-	(*Span)(nil),                    // 28: tidemark.v1.Span
-	(*Error)(nil),                   // 29: tidemark.v1.Error
+	(*FinishRecoveryRequest)(nil),   // 9: tidemark.v1.FinishRecoveryRequest
+	(*FinishRecoveryResponse)(nil),  // 10: tidemark.v1.FinishRecoveryResponse
+	(*FinalizeVersionRequest)(nil),  // 11: tidemark.v1.FinalizeVersionRequest
+	(*FinalizeVersionResponse)(nil), // 12: tidemark.v1.FinalizeVersionResponse
+	(*GetFoundersRequest)(nil),      // 13: tidemark.v1.GetFoundersRequest
+	(*GetFoundersResponse)(nil),     // 14: tidemark.v1.GetFoundersResponse
+	(*CreateClusterRequest)(nil),    // 15: tidemark.v1.CreateClusterRequest
+	(*CreateClusterResponse)(nil),   // 16: tidemark.v1.CreateClusterResponse
+	(*ProbeRequest)(nil),            // 17: tidemark.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 18: tidemark.v1.ProbeResponse
+	(*JoinRequest)(nil),             // 19: tidemark.v1.JoinRequest
+	(*JoinResponse)(nil),            // 20: tidemark.v1.JoinResponse
+	nil,                             // 21: tidemark.v1.NodeStatus.CountersEntry
+	nil,                             // 22: tidemark.v1.ProbeResponse.MemberAddressesEntry
+	(*Route)(nil),                   // 23: tidemark.v1.Route
+	(*Span)(nil),                    // 24: tidemark.v1.Span
+	(*Error)(nil),                   // 25: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
-	25, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
+	21, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
 	2,  // 1: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	27, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
+	23, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	27, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
-	9,  // 7: tidemark.v1.ShardStatus.recovery_permit:type_name -> tidemark.v1.RecoveryPermit
-	28, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	28, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
-	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	29, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
-	10, // 12: tidemark.v1.RecoveryPermit.replicas:type_name -> tidemark.v1.RecoveryReplica
-	9,  // 13: tidemark.v1.RecoverRequest.permits:type_name -> tidemark.v1.RecoveryPermit
-	26, // 14: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
-	0,  // 15: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	3,  // 16: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 17: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
-	11, // 18: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
-	13, // 19: tidemark.v1.Admin.FinishRecovery:input_type -> tidemark.v1.FinishRecoveryRequest
-	15, // 20: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	17, // 21: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
-	19, // 22: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
-	21, // 23: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	23, // 24: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 25: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 26: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 27: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	12, // 28: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	14, // 29: tidemark.v1.Admin.FinishRecovery:output_type -> tidemark.v1.FinishRecoveryResponse
-	16, // 30: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	18, // 31: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
-	20, // 32: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
-	22, // 33: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	24, // 34: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	24, // 7: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	24, // 8: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	8,  // 9: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
+	25, // 10: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	22, // 11: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
+	0,  // 12: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	3,  // 13: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 14: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
+	9,  // 15: tidemark.v1.Admin.FinishRecovery:input_type -> tidemark.v1.FinishRecoveryRequest
+	11, // 16: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
+	13, // 17: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
+	15, // 18: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
+	17, // 19: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	19, // 20: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 21: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 22: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 23: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	10, // 24: tidemark.v1.Admin.FinishRecovery:output_type -> tidemark.v1.FinishRecoveryResponse
+	12, // 25: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	14, // 26: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
+	16, // 27: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
+	18, // 28: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	20, // 29: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_admin_proto_init() }
@@ -2216,7 +1959,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_admin_proto_rawDesc), len(file_api_tidemarkpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,7 +22,6 @@ const (
 	Admin_GetNodeStatus_FullMethodName    = "/tidemark.v1.Admin/GetNodeStatus"
 	Admin_GetClusterStatus_FullMethodName = "/tidemark.v1.Admin/GetClusterStatus"
 	Admin_Verify_FullMethodName           = "/tidemark.v1.Admin/Verify"
-	Admin_Recover_FullMethodName          = "/tidemark.v1.Admin/Recover"
 	Admin_FinishRecovery_FullMethodName   = "/tidemark.v1.Admin/FinishRecovery"
 	Admin_FinalizeVersion_FullMethodName  = "/tidemark.v1.Admin/FinalizeVersion"
 )
@@ -39,9 +38,6 @@ type AdminClient interface {
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShardVerification], error)
-	// Recover lets each listed shard hold one election without the voters that are missing. It loses
-	// acknowledged writes if the remaining disks were replaced by old copies.
-	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
 	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
 	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*FinishRecoveryResponse, error)
@@ -97,16 +93,6 @@ func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_VerifyClient = grpc.ServerStreamingClient[ShardVerification]
 
-func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RecoverResponse)
-	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *adminClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*FinishRecoveryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinishRecoveryResponse)
@@ -139,9 +125,6 @@ type AdminServer interface {
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[ShardVerification]) error
-	// Recover lets each listed shard hold one election without the voters that are missing. It loses
-	// acknowledged writes if the remaining disks were replaced by old copies.
-	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
 	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
 	FinishRecovery(context.Context, *FinishRecoveryRequest) (*FinishRecoveryResponse, error)
@@ -166,9 +149,6 @@ func (UnimplementedAdminServer) GetClusterStatus(context.Context, *GetClusterSta
 }
 func (UnimplementedAdminServer) Verify(*VerifyRequest, grpc.ServerStreamingServer[ShardVerification]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
-}
-func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedAdminServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*FinishRecoveryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
@@ -244,24 +224,6 @@ func _Admin_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_VerifyServer = grpc.ServerStreamingServer[ShardVerification]
 
-func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecoverRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).Recover(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_Recover_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Admin_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishRecoveryRequest)
 	if err := dec(in); err != nil {
@@ -312,10 +274,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterStatus",
 			Handler:    _Admin_GetClusterStatus_Handler,
-		},
-		{
-			MethodName: "Recover",
-			Handler:    _Admin_Recover_Handler,
 		},
 		{
 			MethodName: "FinishRecovery",

@@ -136,6 +136,12 @@ func runOldDisk(harness *Harness) {
 		harness.Abort("recover failed: %v: %s", err, output)
 	}
 	harness.expectProbe("before the reboot")
+
+	harness.PrintProgress("replacing the two disks that the successor excludes")
+	harness.replaceDisks(missing...)
+	if output, err := harness.RunCommand("", "recover", "finish", "--yes"); err != nil {
+		harness.Abort("recover finish failed: %v: %s", err, output)
+	}
 }
 
 func runEmptyDisk(harness *Harness) {

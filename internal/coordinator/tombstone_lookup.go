@@ -3,15 +3,9 @@ package coordinator
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 )
-
-// IsDirectoryRecovered reports whether the directory shard has had a recovery, as of its latest response to this node.
-func (coordinator *Coordinator) IsDirectoryRecovered() bool {
-	return identity.GetEpoch(coordinator.options.DirectoryRoutes.Find(nil).GetTerm()) != 0
-}
 
 // FindTombstone calls done with the ID, the cutoff and one span of the latest range delete in the shard of key whose
 // request ID has sequence. That is nil if there is none, or its tombstone was dropped.

@@ -88,7 +88,7 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 				failure.Routes = []*pb.Route{response.Redirect.Route}
 				handleFailure(failure)
 			default:
-				directory.search, directory.reporter.serviceEpoch = serviceSearch{}, max(directory.reporter.serviceEpoch, response.Epoch)
+				directory.search = serviceSearch{}
 				done(response)
 			}
 		})

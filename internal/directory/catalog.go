@@ -9,7 +9,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // rowPrefix begins the keys of the records in the directory shard.
@@ -134,24 +133,12 @@ type catalog struct {
 	// nodeIDs and shardIDs are sorted.
 	nodeIDs  []identity.NodeID
 	shardIDs []identity.ShardID
-	// recoveredShards has the descriptors of epochs above zero. givenUpShardIDs are those whose records they void.
-	recoveredShards *routing.Cache
-	givenUpShardIDs map[identity.ShardID]bool
-	// hasNewRecovery is set until removeGivenUpShards has run for recoveredShards.
-	hasNewRecovery bool
-	// replacements has the recoveries of data shards that have replaced a conflicting one.
-	replacements []*pb.ShardRecovery
 }
 
-func newCatalog() *catalog {
-	return &catalog{recoveredShards: routing.NewCache(), givenUpShardIDs: map[identity.ShardID]bool{}}
-}
+func newCatalog() *catalog { return new(catalog) }
 
 func (catalog *catalog) put(record *directorypb.Record) {
 	key := getRecordKey(record)
-	if record.Shard != nil {
-		catalog.observeEpoch(record.Shard)
-	}
 	if !catalog.records.put(key, record.Sequence, record) {
 		return
 	}
@@ -185,9 +172,6 @@ func (catalog *catalog) getNode(node identity.NodeID) *directorypb.NodeRecord {
 }
 
 func (catalog *catalog) getShard(shardID identity.ShardID) *pb.ShardDescriptor {
-	if catalog.givenUpShardIDs[shardID] {
-		return nil
-	}
 	return catalog.records.get(getShardKey(shardID)).GetShard()
 }
 

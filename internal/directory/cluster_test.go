@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -112,7 +113,14 @@ func (cluster *testCluster) startNode(target *testNode) (err error) {
 	process, config := cluster.world.StartProcess(), target.config
 	config.Loop, config.Executor, config.Random, config.Address = process, process, cluster.newRandom(), target.address
 	config.Clock = hlc.NewClock(process, 500*time.Millisecond)
-	config.Transport = process.NewTransport(target.id, target.address, config.Clock)
+	joined := recovery.History(config.Seed.GetRecoveries())
+	owner := identity.Owner{ClusterID: joined.GetClusterID(config.Identity.ClusterID), NodeID: target.id}
+	if config.Recovery, err = recovery.ReadNodeState(config.FS, config.DataDirectory, owner, joined); err != nil {
+		return err
+	}
+	network := process.NewTransport(target.id, target.address, config.Clock)
+	network.SetClusterID(identity.ClusterID(config.Recovery.History.GetLastPlan().GetSuccessorId()))
+	config.Transport, config.Identity.ClusterID = network, config.Recovery.GetClusterID()
 	target.process, target.config.Founding = process, nil
 	if target.Node, err = node.Start(config); err != nil {
 		process.Kill()

@@ -135,7 +135,6 @@ func Open(options Options) (*Directory, error) {
 		directory.catalog.put(record)
 		directory.publishLocation(record)
 	}
-	directory.catalog.removeGivenUpShards()
 	if err := directory.checkMembership(); err != nil {
 		return nil, err
 	}
@@ -219,6 +218,9 @@ func (directory *Directory) GetRoute(shardID identity.ShardID) *pb.Route {
 
 // IsSynced reports whether the node has received all records at least once since it started.
 func (directory *Directory) IsSynced() bool { return directory.reporter.isSynced }
+
+// hasSequence reports whether the node has the records up to sequence.
+func (directory *Directory) hasSequence(sequence uint64) bool { return directory.sequence >= sequence }
 
 // IsLeader reports whether this node runs the service.
 func (directory *Directory) IsLeader() bool { return directory.service != nil }

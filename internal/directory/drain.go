@@ -71,7 +71,7 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 				directory.setDraining(directory.changes.isDrainAccepted)
 			}
 			done(failure)
-		case tokens[drainCancellation].isAfter(token):
+		case tokens[drainCancellation] > token:
 			done(newSupersededError(object))
 		default:
 			directory.Drain(true, done)

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,17 +22,10 @@ const maxFenceLogLength = 2048
 // Change identifies one change of one object.
 type Change = directorypb.Change
 
-// localToken is the token of a change, with the directory's epoch that logged it. A recovery can give up higher tokens.
-type localToken struct{ epoch, token uint64 }
-
-func (token localToken) isAfter(other localToken) bool {
-	return cmp.Or(cmp.Compare(token.epoch, other.epoch), cmp.Compare(token.token, other.token)) > 0
-}
-
 // changeState is a node's state for the changes that it sends or executes.
 type changeState struct {
 	// localTokens has the highest token of each object whose changes this process executes in memory.
-	localTokens map[string]localToken
+	localTokens map[string]uint64
 	// isDrainAccepted is Directory.isDraining without the drains whose check of the quorums is in progress.
 	isDrainAccepted bool
 	// settingQueues has the unfinished updates of each setting and principal. The first one runs.
@@ -41,7 +33,7 @@ type changeState struct {
 }
 
 func newChangeState() changeState {
-	return changeState{localTokens: map[string]localToken{}, settingQueues: map[settingQueueKey][]*settingUpdate{}}
+	return changeState{localTokens: map[string]uint64{}, settingQueues: map[settingQueueKey][]*settingUpdate{}}
 }
 
 // IssueFence returns a fence whose token is above that of every fence that was issued before the call.
@@ -70,10 +62,10 @@ func (directory *Directory) admitLocalChange(change *Change, done func(*pb.Error
 		return
 	}
 	directory.callService(&directorypb.ServiceRequest{Change: change}, callTimeout, func(response *directorypb.ServiceResponse) {
-		switch tokens, token := directory.changes.localTokens, (localToken{response.Epoch, change.Fence.Token}); {
+		switch tokens, token := directory.changes.localTokens, change.Fence.Token; {
 		case response.Error != nil:
 			done(response.Error)
-		case response.IsSuperseded || tokens[change.Object].isAfter(token):
+		case response.IsSuperseded || tokens[change.Object] > token:
 			done(newSupersededError(change.Object))
 		default:
 			tokens[change.Object] = token

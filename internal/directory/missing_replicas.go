@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -19,18 +18,7 @@ func (directory *Directory) ListMissingReplicas() (missing []*pb.ShardDescriptor
 			missing = append(missing, descriptor)
 		}
 	}
-	if len(missing) == 0 {
-		return nil
-	}
-	// No copy arrives of a shard that another recovery's history has split off from a verified replica's keys.
-	replicas := directory.options.Store.ListReplicas()
-	return slices.DeleteFunc(missing, func(descriptor *pb.ShardDescriptor) bool {
-		return descriptor.GetShardID() != identity.DirectoryShardID && slices.ContainsFunc(replicas, func(own store.ReplicaInfo) bool {
-			_, isConflict := own.Descriptor.CompareLineage(descriptor)
-			return isConflict && own.IsVerified && own.Descriptor.GetShardID() != identity.DirectoryShardID &&
-				own.Descriptor.GetKeySpan().ContainsKey(descriptor.Start)
-		})
-	})
+	return missing
 }
 
 // checkMissingReplicas fails if this node lacks a replica, or may lack the child of a split that its catalog does not have yet.

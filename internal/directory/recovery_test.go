@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -13,15 +12,15 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica"
-	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
-// giveUpChanges runs change, and returns the founders to their earlier disks. The first four recover every shard
-// that waits. The fifth then returns with the given-up history, and later nodes run throughout.
+// giveUpChanges runs change, and returns the founders to their earlier disks. The fifth stays down,
+// and all running nodes found a successor.
 func (cluster *testCluster) giveUpChanges(change func()) {
 	founders := cluster.nodes[:5]
 	var backups []*memfs.FS
@@ -35,25 +34,30 @@ func (cluster *testCluster) giveUpChanges(change func()) {
 		founder.disk, founder.config.FS, founder.config.Witness = backups[index], backups[index], &raftlog.MemoryWitness{}
 		require.NoError(cluster.t, cluster.startNode(founder))
 	}
-	cluster.recoverOn(founders[:4])
-	require.NoError(cluster.t, cluster.startNode(founders[4]))
+	cluster.recoverLiveNodes()
 }
 
-// recoverOn permits a recovery of every shard that waits on nodes, which have just started.
-func (cluster *testCluster) recoverOn(nodes []*testNode) {
+func (cluster *testCluster) recoverLiveNodes() {
+	t, members := cluster.t, cluster.listLiveNodes()
 	cluster.world.RunFor(time.Second)
-	for _, shard := range nodes[0].Store.ListReplicas() {
-		id, reports := shard.Descriptor.GetShardID(), map[identity.NodeID]*pb.ReplicaStatus{}
-		for _, target := range nodes {
-			for _, info := range target.Store.ListReplicas() {
-				if info.Descriptor.GetShardID() == id {
-					reports[target.id] = info.MakeReport()
-				}
-			}
-		}
-		for _, target := range nodes {
-			target.Loop.Post(func() { target.Store.PermitRecovery(rejoin.MakePermit(id, reports)) })
-		}
+	restartWith := func(target *testNode, state recovery.NodeState, request *recovery.Request) error {
+		request.ClusterId = uint64(state.GetClusterID())
+		state, _ = state.HandleRequest(request, 1)
+		cluster.killNodes(target)
+		require.NoError(t, state.Write(target.disk, target.config.DataDirectory))
+		return cluster.startNode(target)
+	}
+	var states []recovery.NodeState
+	var reports []*recovery.Report
+	for _, target := range members {
+		var frozen *node.FrozenError
+		require.ErrorAs(t, restartWith(target, target.GetRecoveryState(), &recovery.Request{Freeze: true}), &frozen)
+		states, reports = append(states, frozen.State), append(reports, frozen.Report)
+	}
+	plan, err := recovery.MakePlan(reports, cluster.newRandom().Uint64())
+	require.NoError(t, err)
+	for index, target := range members {
+		require.NoError(t, restartWith(target, states[index], &recovery.Request{Plan: plan}))
 	}
 	cluster.getDirectoryLeader()
 }
@@ -66,22 +70,17 @@ func TestNodesDropTheSettingsThatARecoveryGaveUp(t *testing.T) {
 	cluster := newTestCluster(t, 6, directory.Tuning{DisableBalancing: true})
 	cluster.storeSetting("changed", "kept")
 	cluster.world.RunFor(2 * time.Second)
-	watched := map[string]string{}
-	for _, name := range []string{"changed", "added"} {
-		cluster.nodes[5].Directory.WatchSetting(name, func(value []byte) { watched[name] = string(value) })
-	}
 	cluster.giveUpChanges(func() {
 		cluster.storeSetting("changed", "given up")
 		cluster.storeSetting("added", "given up")
 	})
 	expected := map[string]string{"changed": "kept", "added": ""}
-	for _, target := range slices.Backward(cluster.nodes) {
+	for _, target := range slices.Backward(cluster.listLiveNodes()) {
 		for _, name := range []string{"added", "changed"} {
 			require.Nil(t, cluster.run(target, func(agent *directory.Directory, done func(*pb.Error)) { agent.SyncSetting(name, done) }))
 			require.Equal(t, expected[name], string(target.Directory.GetSetting(name)), "setting %q on node %d", name, target.id)
 		}
 	}
-	require.Equal(t, expected, watched)
 
 	cluster.world.RunFor(time.Second)
 	cluster.restartNodes(cluster.nodes[5])
@@ -113,7 +112,7 @@ func TestShardWhoseSplitWasGivenUpLeavesEveryCatalog(t *testing.T) {
 	cluster.giveUpChanges(func() { givenUpID = splitAt("m") })
 	cluster.world.RunFor(5 * time.Second)
 	require.NotEqual(t, givenUpID, splitAt("t"))
-	for _, target := range cluster.nodes {
+	for _, target := range cluster.listLiveNodes() {
 		require.Nil(t, target.Directory.GetRoute(givenUpID), "node %d", target.id)
 	}
 }
@@ -143,10 +142,11 @@ func TestShardsDropAHoldThatARecoveryOfTheDirectoryGaveUp(t *testing.T) {
 	cluster.waitUntil("the shard has no hold", 20*time.Second, func() bool { return !hasHold() })
 }
 
-// giveUpSixthNode lets node 6 join and receive a replica in the history that is given up. It then stays down with its
-// rows. The result reports whether a later overwrite of one of them counts as erased.
-func (cluster *testCluster) giveUpSixthNode(finishChange func()) (isErased func() bool) {
-	t, via := cluster.t, cluster.nodes[0]
+// Node 6 joins and receives a replica in the history that is given up. It then stays down with its rows.
+func TestErasureWaitsForANodeThatNoRunningNodeKnows(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+	cluster.writeRows(10)
+	via := cluster.nodes[0]
 	cluster.giveUpChanges(func() {
 		cluster.addNodes(1)
 		cluster.world.RunFor(2 * time.Second)
@@ -156,39 +156,20 @@ func (cluster *testCluster) giveUpSixthNode(finishChange func()) (isErased func(
 		cluster.world.RunFor(5 * time.Second)
 		require.NotNil(t, cluster.nodes[5].Store.GetRoute(2))
 		cluster.killNodes(cluster.nodes[5])
-		finishChange()
 	})
 	cluster.world.RunFor(5 * time.Second)
+	require.Nil(t, via.Directory.GetNode(6))
 	response := cluster.serve(via, newPut(makeKey(0), []byte("replaces the value on node 6")))
-	require.Nil(t, response.Error)
+	isErased := func() bool { return uint64(via.Directory.GetErasedThrough()) >= response.Write.CommitTimestamp }
 	cluster.world.RunFor(3 * erasureDeadline)
-	return func() bool { return uint64(via.Directory.GetErasedThrough()) >= response.Write.CommitTimestamp }
-}
-
-// Only the fifth founder's copy of the given-up records has node 6.
-func TestErasureWaitsForAStoppedNodeWhoseRegistrationWasGivenUp(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
-	cluster.writeRows(10)
-	isErased := cluster.giveUpSixthNode(func() {})
 	require.False(t, isErased(), "the erasure watermark ignores node 6")
 
-	require.Nil(t, cluster.setNodeState(6, pb.NodeState_NODE_STATE_DESTROYED))
-	cluster.waitUntil("the erasure", 3*erasureDeadline, isErased)
-}
-
-func TestErasureWaitsForANodeThatNoRunningNodeKnows(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
-	cluster.writeRows(10)
-	fifth := cluster.nodes[4]
-	backup := fifth.disk.Clone()
-	isErased := cluster.giveUpSixthNode(func() { // The running process keeps its disk.
-		fifth.config.FS, fifth.config.Witness = backup, &raftlog.MemoryWitness{}
-	})
-	assert.False(knownbug.ExpectFailure(t, "given-up-registration-ignored"), isErased(), "the erasure watermark ignores node 6")
+	require.Nil(t, cluster.run(via, (*directory.Directory).FinishRecovery))
+	cluster.waitUntil("the erasure", erasureDeadline, isErased)
 }
 
 // The data shard lives mostly on other nodes than the directory, so it keeps its voter on node 8 through the recovery.
-func TestStoppedVoterWhoseRegistrationWasGivenUpIsRegisteredAgain(t *testing.T) {
+func TestStoppedVoterWhoseRegistrationWasGivenUpIsReplaced(t *testing.T) {
 	cluster := newTestCluster(t, 7, directory.Tuning{DisableBalancing: true})
 	moveReplica := func(from, to uint32) {
 		require.Nil(t, cluster.run(cluster.nodes[0], func(agent *directory.Directory, done func(*pb.Error)) {
@@ -204,10 +185,5 @@ func TestStoppedVoterWhoseRegistrationWasGivenUpIsRegisteredAgain(t *testing.T) 
 		moveReplica(2, 8)
 		cluster.killNodes(cluster.nodes[7])
 	})
-	cluster.waitUntil("node 8 is registered", 10*time.Second, func() bool { return cluster.nodes[0].Directory.GetNode(8) != nil })
-
-	require.NoError(t, cluster.startNode(cluster.nodes[7]))
-	cluster.waitUntil("node 8 has its address", 10*time.Second, func() bool {
-		return cluster.nodes[0].Directory.GetNode(8).Address == cluster.nodes[7].address
-	})
+	cluster.waitUntil("every voter runs", time.Minute, func() bool { return cluster.isFullyReplicated(5) })
 }

@@ -29,11 +29,6 @@ type reporter struct {
 	*Directory
 	serviceID, hintSequence uint64
 	erasure                 erasureTracker
-	// serviceEpoch is the highest that a response has named. reload is nil unless the node fetches a new epoch's records.
-	serviceEpoch uint64
-	reload       *recordReload
-	// unregisteredNodeIDs has the nodes of an earlier epoch's records, until the latest epoch has them too.
-	unregisteredNodeIDs []uint32
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -65,12 +60,6 @@ func (reporter *reporter) runTick() {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
 	}
-	for _, descriptor := range reporter.options.Store.ListStoppedDescriptors() {
-		reporter.removeIfGivenUp(descriptor)
-	}
-	if replacements := reporter.catalog.replacements; len(replacements) > 0 {
-		reporter.options.Store.ObserveReplacements(replacements)
-	}
 	replicas := reporter.options.Store.ListReplicas()
 	reporter.meter.measure(replicas)
 	reporter.measuredLeaders = nil
@@ -80,7 +69,6 @@ func (reporter *reporter) runTick() {
 			reporter.options.Store.ObserveDescriptor(newest)
 			reporter.options.Store.ObserveMembership(newest)
 		}
-		reporter.removeIfGivenUp(replica.Descriptor)
 		if replica.IsLeader {
 			reporter.cancelObsoleteMove(replica)
 			reporter.measuredLeaders = append(reporter.measuredLeaders, replica)
@@ -175,10 +163,9 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
-	report.UnregisteredNodeIds = reporter.listUnregisteredNodes()
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
-	report.RecordEpoch, report.RecordSequence = reporter.getRecordPosition()
+	report.RecordSequence = reporter.sequence
 	for _, peer := range listPeers(replicas, options.NodeID) {
 		report.PeerIds = append(report.PeerIds, uint32(peer))
 	}
@@ -243,27 +230,14 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.meter.forgetReports()
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
-	if epoch, _ := reporter.getRecordPosition(); feed.RecordEpoch != epoch {
-		reporter.beginReload(feed.RecordEpoch)
-	}
-	isChanged := len(feed.Records) > 0 && reporter.reload == nil
 	for _, encoded := range feed.Records {
 		record := &directorypb.Record{}
 		if err := record.UnmarshalVT(encoded); err != nil {
 			reporter.options.Logger.Error("cannot decode a directory record", "previous_sequence", reporter.sequence, "error", err)
 			return
 		}
-		if reporter.reload != nil {
-			reporter.reload.catalog.put(record)
-		} else {
-			reporter.applyRecord(record)
-		}
+		reporter.applyRecord(record)
 	}
-	if reporter.reload != nil && !feed.HasMore {
-		reporter.finishReload()
-		isChanged = true
-	}
-	reporter.catalog.removeGivenUpShards()
 	reporter.hintSequence = feed.HintSequence
 	for _, hint := range feed.Hints {
 		reporter.hints[identity.ShardID(hint.ShardId)] = hint
@@ -272,7 +246,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	lowest, current := reporter.options.Store.TakeWatermarks()
 	reporter.erasure.observe(lowest)
 	reporter.erasure.learnEpoch(feed.ServiceId, feed.ErasureEpoch, current)
-	if isChanged {
+	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}
 	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)

@@ -168,7 +168,6 @@ func (service *service) initialize(records []*directorypb.Record) {
 	for _, record := range records {
 		service.applyRecord(record)
 	}
-	service.catalog.removeGivenUpShards()
 	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 && !isAdopted {
@@ -322,7 +321,7 @@ func (service *service) writeQueued() {
 		}
 		for index, operation := range operations {
 			if responses[index] != nil {
-				responses[index].Sequence, responses[index].Epoch = transaction.lastSequence, transaction.getCluster().GetEpoch()
+				responses[index].Sequence = transaction.lastSequence
 			}
 			if operation.respond != nil {
 				operation.respond(responses[index])
@@ -364,9 +363,6 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 			service.isWriting, service.clusterRowTimestamp = false, response.Write.CommitTimestamp
 			for _, record := range records {
 				service.applyRecord(record)
-			}
-			for _, shardID := range service.catalog.removeGivenUpShards() {
-				delete(service.mover.moves, shardID)
 			}
 			done(true)
 		})

@@ -65,7 +65,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			evidence.Nodes = append(evidence.Nodes, described)
 		}
 		respond(&directorypb.ServiceResponse{
-			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.getLastSequence(), Epoch: service.catalog.getCluster().GetEpoch(),
+			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.getLastSequence(),
 		})
 	})
 }
@@ -211,7 +211,7 @@ func (service *service) forgetReplacedDisks() {
 	nodes := service.catalog.listNodes()
 	for index, node := range nodes {
 		isReplacement := func(later *directorypb.NodeRecord) bool {
-			// A restored registration has no token, and its ID does not show when the node joined.
+			// A record from the plan of a recovery has no token, and its ID does not show when the node joined.
 			return later.Token != "" && later.Address == node.Address && later.Id >= node.RegressionNextNodeId
 		}
 		if node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased && slices.ContainsFunc(nodes[index+1:], isReplacement) {

@@ -90,7 +90,6 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	if clock := service.options.Clock; clock.HasReference() {
 		feed.ClockTimestamp = uint64(clock.GetReferenceTime())
 	}
-	feed.RecordEpoch = service.catalog.getCluster().GetEpoch()
 	check := service.nodes[identity.NodeID(report.Summary.NodeId)].addressCheck
 	feed.AddressFailure, feed.IsCheckingAddress = check.failure, check.isRunning
 	for record := range service.encodedRecords.listFrom(report.RecordSequence + 1) {

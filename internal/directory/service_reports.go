@@ -72,18 +72,8 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	id := identity.NodeID(report.Summary.GetNodeId())
 	node := service.catalog.getNode(id)
 	if node == nil {
-		service.restoreRegistration(&directorypb.NodeRecord{Id: uint32(id), Address: report.Address, Zone: report.Zone, MaxVersion: report.MaxVersion})
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
-	}
-	if epoch := service.catalog.getCluster().GetEpoch(); report.RecordEpoch > epoch {
-		// The records may be of a given-up recovery, so the node's files still count.
-		service.observeWatermarks(report, func(*directorypb.ServiceResponse) {
-			respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has records of epoch %d, above the directory's %d", id, report.RecordEpoch, epoch)})
-		})
-		return
-	} else if report.RecordEpoch < epoch {
-		report.RecordSequence = 0
 	}
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
@@ -91,7 +81,6 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 		respond(&directorypb.ServiceResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "node %d has sent a later report", id)})
 		return
 	}
-	service.restorePeerRegistrations(report)
 	service.observeFaults(state, report.Summary)
 	if report.Summary.IsDiskFull && !state.summary.GetIsDiskFull() { // A copy to the node must end before it makes a voter.
 		service.mover.nextPlanTime = 0

@@ -26,15 +26,11 @@ type transaction struct {
 // beginTransaction numbers records from the clock, so that sequences still increase after a
 // forced recovery has lost the newest rows.
 func (service *service) beginTransaction() *transaction {
-	begun := &transaction{
+	return &transaction{
 		catalog: service.catalog, records: map[recordKey]*directorypb.Record{},
 		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime()),
 			service.options.Recoveries.GetLastPlan().GetStartTimestamp()),
 	}
-	if begun.getCluster() != nil {
-		begun.beginEpoch(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard().GetEpoch())
-	}
-	return begun
 }
 
 func (transaction *transaction) get(key recordKey) *directorypb.Record {
@@ -98,8 +94,7 @@ func (transaction *transaction) finish() []*directorypb.Record {
 }
 
 func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
-	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation ||
-		transaction.catalog.isGivenUp(descriptor) {
+	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
 		return
 	}
 	transaction.put(&directorypb.Record{Shard: descriptor})

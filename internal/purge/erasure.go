@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -24,10 +25,11 @@ type Progress struct {
 	defaultDeadline time.Duration
 	holds           []*pb.Hold
 	// cluster holds the highest watermarks that all nodes have had together.
-	cluster          watermark.Map
-	nodes            []nodeProgress
-	endedRegressions []*directorypb.EndedRegression
-	recoveredShards  recoveredShards
+	cluster              watermark.Map
+	nodes                []nodeProgress
+	endedRegressions     []*directorypb.EndedRegression
+	recoveries           recovery.History
+	isRecoveryUnfinished bool
 }
 
 // nodeProgress describes a node that can hold rows.
@@ -59,7 +61,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		progress := &Progress{
 			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
 			history: service.GetRetention().History, holds: service.ListHolds(), endedRegressions: evidence.EndedRegressions,
-			recoveredShards: service.listRecoveredShards(),
+			recoveries: options.Directory.GetRecoveries(), isRecoveryUnfinished: options.Directory.IsRecoveryUnfinished(),
 			defaultDeadline: cmp.Or(time.Duration(service.policy.GetFirstErasureDeadlineNanoseconds()), options.ErasureDeadline),
 		}
 		for _, node := range evidence.Nodes {
@@ -97,7 +99,7 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
 	}
-	if shard := progress.recoveredShards.findGivingUp(purge); shard != nil {
+	if shard := progress.recoveries.FindGivingUp(purge); shard != nil {
 		purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
 			"a recovery of shard %d may have given the purge up, so its rows may be readable; repeat it", shard.Id)
@@ -125,6 +127,10 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 			"the rows were erased, but older files have reappeared on %s, and their rewrite is not confirmed yet", formatNodes(restored))
 	} else {
 		purge.Delays = progress.listReadDelays(purge)
+		if progress.isRecoveryUnfinished {
+			addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNFINISHED_RECOVERY, nil,
+				"disks that a recovery left behind may hold the rows; wipe them, and run 'tidemark recover finish'")
+		}
 	}
 	hasCause := len(purge.Delays) > 0
 	if len(unreachable) > 0 {

@@ -118,7 +118,7 @@ func (service *Service) attemptPolicyUpdate(caller policyCaller, change func(*sh
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cluster has no GC policy until more than half of its nodes run")
 		}
 		// The clock keeps versions increasing after a forced recovery has lost the newest one.
-		policy.Version = max(policy.Version+1, uint64(options.Clock.GetPhysicalTime()))
+		policy.Version = max(policy.Version+1, uint64(options.Clock.GetPhysicalTime()), service.getStartTimestamp()+1)
 		policy.HistoryNanoseconds, policy.ErasureDeadlineNanoseconds = int64(retention.History), int64(retention.ErasureDeadline)
 		if isFirst {
 			policy.FirstErasureDeadlineNanoseconds = policy.ErasureDeadlineNanoseconds
@@ -162,18 +162,18 @@ func (service *Service) runPolicyTick() {
 		})
 	}
 	// The shards keep a policy that a recovery of the directory gave up, until a later version replaces it.
-	if epoch := options.Directory.GetEpoch(); epoch != service.policyEpoch {
+	if len(options.Directory.GetRecoveries()) > 0 && service.policy.GetVersion() <= service.getStartTimestamp() {
 		service.holds.runExclusively(holdTask{kind: taskUpdate}, func(done func(*pb.Error)) {
-			service.updatePolicy(policyCaller{}, service.expireHolds, func(failure *pb.Error) {
-				if failure == nil {
-					service.policyEpoch = epoch
-				}
-				done(failure)
-			})
+			service.updatePolicy(policyCaller{}, service.expireHolds, done)
 		})
 	}
 	service.expireLoadJobs()
 	for _, record := range service.policy.GetHolds() {
 		service.maintainHold(record.Hold)
 	}
+}
+
+// getStartTimestamp returns that of the recovery which founded the cluster, or zero.
+func (service *Service) getStartTimestamp() uint64 {
+	return service.options.Directory.GetRecoveries().GetLastPlan().GetStartTimestamp()
 }

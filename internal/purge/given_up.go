@@ -5,53 +5,25 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// An operator's recovery of a data shard can give up a purge whose receipt the directory keeps.
+// A recovery can give up a purge on a data shard, while the directory keeps its receipt.
 
-// recoveredShards holds the descriptors that have a lineage.
-type recoveredShards []*pb.ShardDescriptor
-
-func (service *Service) listRecoveredShards() (shards recoveredShards) {
-	for _, route := range service.options.Routes.List(keyspan.Span{}) {
-		if len(route.GetShard().GetLineage()) > 0 {
-			shards = append(shards, route.Shard)
-		}
-	}
-	return shards
-}
-
-// findGivingUp returns a shard that may have given up purge, or nil.
-func (shards recoveredShards) findGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
-	for _, shard := range shards {
-		if shard.MayHaveGivenUp(purge) {
-			return shard
-		}
-	}
-	return nil
-}
-
-// checkReceipt sets isGivenUp for the receipt of an earlier run and calls done, or responds with a failure.
+// checkReceipt sets isGivenUp for the receipt of an earlier run, and calls done.
 func (named *namedWrite) checkReceipt(done func()) {
 	receipt := named.receipt
-	if isSameID(receipt.Id, named.proposed.Id) {
-		done()
-		return
+	named.isGivenUp = !isSameID(receipt.Id, named.proposed.Id) && named.getRecoveries().FindGivingUp(receipt.ToPurge()) != nil
+	if named.isGivenUp && named.claim == nil {
+		named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
 	}
-	purge := receipt.ToPurge()
-	named.service.options.Coordinator.RefreshRoutes(purge.ListCoveredSpans(), func(failure *pb.Error) {
-		if named.respondIfUnconfirmed(failure) {
-			return
-		}
-		named.isGivenUp = named.service.listRecoveredShards().findGivingUp(purge) != nil
-		if named.isGivenUp && named.claim == nil {
-			named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
-		}
-		done()
-	})
+	done()
+}
+
+func (named *namedWrite) getRecoveries() recovery.History {
+	return named.service.options.Directory.GetRecoveries()
 }
 
 // respondIfUnconfirmed is respondIfFailed for a failure to check a committed run.
@@ -67,24 +39,21 @@ func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, re
 	purgeID := shardpb.MakePurgeID(shardpb.ConvertRequestID(id), hlc.Timestamp(result.CommitTimestamp))
 	purge := &pb.Purge{Id: purgeID, Spans: mergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
 	purge.Keys = named.write.ListDeletedKeys()
-	coordinator.RefreshRoutes(purge.ListCoveredSpans(), func(failure *pb.Error) {
-		switch {
-		case named.respondIfUnconfirmed(failure):
-		case named.service.listRecoveredShards().findGivingUp(purge) == nil:
-			result.AlreadyRun = true
-			named.respondWithCommit(result, id)
-		case !isSameID(id, named.expiredID):
-			coordinator.WaitForReceipts(func(failure *pb.Error) {
-				if !named.respondIfUnconfirmed(failure) {
-					named.expiredID = id
-					readAgain()
-				}
-			})
-		case !named.respondIfFailed(named.checkRepetition()):
-			named.isGivenUp = true
-			repeatRun()
-		}
-	})
+	switch {
+	case named.getRecoveries().FindGivingUp(purge) == nil:
+		result.AlreadyRun = true
+		named.respondWithCommit(result, id)
+	case !isSameID(id, named.expiredID):
+		coordinator.WaitForReceipts(func(failure *pb.Error) {
+			if !named.respondIfUnconfirmed(failure) {
+				named.expiredID = id
+				readAgain()
+			}
+		})
+	case !named.respondIfFailed(named.checkRepetition()):
+		named.isGivenUp = true
+		repeatRun()
+	}
 }
 
 // isClaimGivenUp reports whether the claim is that of a given-up run, whose result on the home shard proves nothing.

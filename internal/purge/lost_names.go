@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
+	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
@@ -20,8 +22,33 @@ func computeNameSequence(name string) uint64 {
 
 // checkLostRun continues the read of a name that has no receipt. It sets isGivenUp if a run has committed nevertheless, and calls done.
 func (named *namedWrite) checkLostRun(done func()) {
+	if !named.service.options.Directory.IsRecoveryUnfinished() {
+		named.findLostRun(done)
+		return
+	}
+	named.service.options.Directory.Sync(func(failure *pb.Error) { // For checkUnknownName.
+		if !named.respondIfFailed(convertDirectoryFailure(failure)) {
+			named.findLostRun(done)
+		}
+	})
+}
+
+// checkUnknownName refuses to treat a name as new while a recovery may have lost its first run, unless the request
+// only deletes ranges at a cutoff that its caller has fixed.
+func (named *namedWrite) checkUnknownName() *pb.Error {
+	write, argument := named.write, named.write.Purge.CutoffArgument
+	isExplicit := write.Cutoff != 0 && !write.Purge.RequiresClaim &&
+		(argument == "" || strings.Contains(argument, strconv.FormatUint(write.Cutoff, 10)))
+	if !named.service.options.Directory.IsRecoveryUnfinished() || isExplicit && len(write.Mutations) == 0 && !write.Purge.Seal {
+		return nil
+	}
+	return newInvalidError("a recovery may have lost an earlier run of the purge named %q. Until 'tidemark recover finish', "+
+		"an unknown name needs an explicit cutoff, that of its first run if it had one, and no seal, puts or point deletes", named.name)
+}
+
+func (named *namedWrite) findLostRun(done func()) {
 	coordinator := named.service.options.Coordinator
-	if !coordinator.IsDirectoryRecovered() || named.write.IsKeyPurge() {
+	if len(named.getRecoveries()) == 0 || named.write.IsKeyPurge() {
 		done()
 		return
 	}

@@ -216,7 +216,7 @@ func (named *namedWrite) checkFirstRun() *pb.Error {
 	if options := named.write.Purge; options.KeepsClaim && !options.ClaimsOnly && named.claimVersion == 0 {
 		return newInvalidError("purge.keeps_claim is set, but no run has claimed the name %q; send purge.claims_only first", named.name)
 	}
-	return named.cutoffFailure
+	return cmp.Or(named.checkUnknownName(), named.cutoffFailure)
 }
 
 func (named *namedWrite) takeOverClaim() {

@@ -55,11 +55,9 @@ type Service struct {
 	// loggedLimits are the newest that the node has read from a shard, or nil.
 	loggedLimits *shardpb.PurgeLimits
 	// policy is immutable, and nil until the node knows the cluster's.
-	policy *shardpb.GCPolicy
-	// policyEpoch is the directory's epoch in which this process last replaced the policy as its leader.
-	policyEpoch identity.Epoch
-	holds       holdMaintenance
-	publisher   publisher
+	policy    *shardpb.GCPolicy
+	holds     holdMaintenance
+	publisher publisher
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime

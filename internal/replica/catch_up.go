@@ -76,18 +76,12 @@ func (replica *Replica) commitMatchingLog(index, term uint64) bool {
 
 // handleErased ends the joint configuration early if its outgoing voter no longer exists. That
 // proves the end to be committed, even if no other replica remembers the commit.
-//
-// A plain voter can be erased if a recovery has given up its move. Its node never creates that ID again, so the leader
-// gives it a new one.
 func (replica *Replica) handleErased(message *Message) {
 	peer := replica.state.Descriptor.FindReplica(message.From.GetNode())
 	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
 		replica.host.stats.EarlyConfigurations++
 		replica.earlyDescriptor = &pb.ShardDescriptor{Replicas: listReplicasAfterJoint(replica.state.Descriptor)}
 		replica.raft.SetConfiguration(listMembers(replica.earlyDescriptor))
-	}
-	if peer.GetReplicaID() == message.From && peer.Role == roleVoter && replica.leadership != nil && replica.epochs.applied != 0 {
-		replica.leadership.renewErasedVoter(message.From) // The next heartbeat repeats a failed attempt.
 	}
 	if message.From == replica.leaderID {
 		replica.election.forgetLeader()

@@ -18,7 +18,7 @@ type encoder struct {
 
 // encodeMessage returns parts that are valid until the next call.
 func (encoder *encoder) encodeMessage(message *Message) [][]byte {
-	flags, raftMessage := message.flags&^(flagIncarnations|flagEpoch|flagRejoin), &message.Raft
+	flags, raftMessage := message.flags&^(flagIncarnations|flagRejoin), &message.Raft
 	if raftMessage.IsRejected {
 		flags |= flagReject
 	}
@@ -32,9 +32,6 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if incarnations != [2]uint64{} {
 		flags |= flagIncarnations
 	}
-	if message.Epoch != 0 {
-		flags |= flagEpoch
-	}
 	if message.receiverRejoin.Timestamp != 0 {
 		flags |= flagRejoin
 	}
@@ -44,9 +41,6 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 		uint64(message.To.GetSequence()), uint64(message.To.GetNode()))
 	if flags&flagIncarnations != 0 {
 		header = appendNumbers(header, incarnations[:]...)
-	}
-	if flags&flagEpoch != 0 {
-		header = appendNumbers(header, uint64(message.Epoch))
 	}
 	if flags&flagRejoin != 0 {
 		header = appendNumbers(header, uint64(message.receiverRejoin.Timestamp), uint64(message.receiverRejoin.Incarnation))
@@ -142,9 +136,6 @@ func (decoder *decoder) decodeMessage(payload []byte) (*Message, error) {
 	var incarnations [2]uint64
 	if message.hasFlag(flagIncarnations) {
 		incarnations = [2]uint64{decoder.readNumber(), decoder.readNumber()}
-	}
-	if message.hasFlag(flagEpoch) {
-		message.Epoch = identity.Epoch(decoder.readNumber())
 	}
 	if message.hasFlag(flagRejoin) {
 		message.receiverRejoin = rejoin.Rejoin{Timestamp: hlc.Timestamp(decoder.readNumber()), Incarnation: rejoin.Incarnation(decoder.readNumber())}

@@ -9,9 +9,6 @@ import (
 func (replica *Replica) sendMessage(to identity.ReplicaID, message *Message) {
 	message.Shard, message.From, message.To = replica.shardID, replica.id, to
 	message.flags |= replica.getStatusFlags()
-	if message.Epoch = replica.epochs.getLatest(); message.Epoch != 0 && message.Epoch == replica.epochs.applied {
-		message.flags |= flagEpochApplied
-	}
 	replica.host.SendMessage(message)
 }
 
@@ -50,9 +47,6 @@ func (replica *Replica) broadcastMessage(message Message) {
 func (replica *Replica) HandleMessage(message *Message) {
 	replica.prefetchState()
 	replica.host.RaiseFloor(message.Floor)
-	if !replica.checkEpoch(message) {
-		return
-	}
 	if message.Kind == KindRemoved {
 		replica.host.Listener.OnRemoved(replica)
 		return

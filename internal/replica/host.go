@@ -65,11 +65,6 @@ type Listener interface {
 	OnStorageError(replica *Replica, err error)
 	// OnDataLoss reports that the replica has found acknowledged entries to be missing.
 	OnDataLoss(replica *Replica)
-	// OnGivenUp reports that peer's log, which a recovery continued at recoveryTimestamp, lacks some of the
-	// replica's committed entries. Only a snapshot can replace the replica.
-	OnGivenUp(replica *Replica, peer identity.ReplicaID, recoveryTimestamp hlc.Timestamp)
-	// OnSuffixGivenUp reports that such a log holds the committed entries, but not those from recoveryTimestamp on.
-	OnSuffixGivenUp(replica *Replica, recoveryTimestamp hlc.Timestamp)
 	// OnVerified reports that the replica holds everything that it ever acknowledged.
 	OnVerified(replica *Replica)
 	// HasLostData reports whether the node has seen a loss since the replica was last verified.

@@ -112,9 +112,6 @@ func (replica *Replica) startLeading() {
 	replica.leadership.updateFollowers()
 	replica.markChanged()
 	replica.rejoin.stepRejoin(rejoin.LeadershipStarted{})
-	if replica.leadership != nil && replica.raft.GetLastTerm() != replica.leadership.term {
-		replica.proposeRaisedEpoch()
-	}
 }
 
 // stopLeading fails the requests that depend on the leadership, if there is one.

@@ -52,6 +52,5 @@ func (replica *Replica) recordRejoins(entry raft.Entry, header shard.EntryHeader
 			follower.confirmation = readindex.Follower{} // Its grant may be of the copy that the Rejoin supersedes.
 		}
 	}
-	replica.updateEpochs()
 	return nil
 }

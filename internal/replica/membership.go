@@ -48,7 +48,7 @@ func listMembers(descriptor *pb.ShardDescriptor) (members []raft.Member) {
 	return members
 }
 
-// readMembershipChange returns the descriptor change at index, or nil if that is a split or a recovery.
+// readMembershipChange returns the descriptor change at index, or nil if that is of another kind.
 func (replica *Replica) readMembershipChange(index uint64) (*shardpb.ChangeReplicas, error) {
 	entries, err := replica.group.GetEntries(index, index+1, 0)
 	var commands []*shardpb.Command
@@ -84,9 +84,7 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
 		replica.checkpoint.published = replica.state
 		return
 	}
-	if replica.updateEpochs(); replica.epochs.applied == previous.GetEpoch() {
-		replica.host.stats.MembershipChanges++
-	}
+	replica.host.stats.MembershipChanges++
 	replica.cacheMemberIDs()
 	replica.raft.SetConfiguration(listMembers(replica.state.Descriptor))
 	replica.earlyDescriptor = nil
@@ -284,18 +282,6 @@ func (leadership *leadership) hasUsableQuorum(descriptor *pb.ShardDescriptor) bo
 	return descriptor.HasQuorum(func(id identity.ReplicaID) bool {
 		return id == replica.id || (replica.isLive(id) && leadership.findFollower(id).isVerified)
 	})
-}
-
-// renewErasedVoter makes one attempt to give the voter erasedID a new ID on the same node. That needs no joint configuration:
-// the erased replica acknowledges nothing, so each quorum of the old configuration is also one of the new.
-func (leadership *leadership) renewErasedVoter(erasedID identity.ReplicaID) {
-	descriptor := leadership.replica.state.Descriptor
-	if leadership.isMoving || leadership.replica.checkDescriptorChange() != nil {
-		return
-	}
-	others := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(peer *pb.ReplicaDescriptor) bool { return peer.GetReplicaID() == erasedID })
-	renewed := &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(descriptor.NextReplicaSequence, erasedID.GetNode()))}
-	leadership.proposer.proposeReplicas(append(others, renewed), func(*pb.Error) {})
 }
 
 // CountCommittedVoters is CountVoters of the last committed configuration. The replica never campaigns in an earlier one.

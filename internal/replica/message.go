@@ -35,7 +35,7 @@ const (
 	KindAdmission
 	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
 	KindTermRequest
-	// KindNomination is a rejoin.Nomination. Payload is a pb.RecoveryPermit with the participants.
+	// KindNomination is a rejoin.Nomination. Payload has the participants.
 	KindNomination
 	// KindMissing says that the sender's node has no usable replica with the ID in From.
 	KindMissing
@@ -52,17 +52,6 @@ const (
 	KindNodeConfirm
 	// KindNodeConfirmReply is the KindConfirmReply to every KindNodeConfirm.
 	KindNodeConfirmReply
-	// KindEpoch answers a message of an earlier epoch than that of Generation, the sender's.
-	KindEpoch
-	// KindHistoryQuery asks for the recovery that ended the epoch of Generation.
-	KindHistoryQuery
-	// KindHistoryReply repeats Generation. It has that recovery's Timestamp, the Term and Index of its first entry, and
-	// the LogTerm of the entry before. Round is the sender's applied epoch. Payload is a pb.ShardDescriptor with its lineage.
-	// MatchIndex is the ID of the sender's leader, or zero. A sender of a lower epoch has no such recovery.
-	KindHistoryReply
-	// KindEpochRequest asks a leader for an epoch above that of Generation, which is given up. Payload is a
-	// pb.ShardDescriptor whose lineage has the replacements that the leader must record.
-	KindEpochRequest
 	kindLimit
 )
 
@@ -81,8 +70,6 @@ const (
 	flagNeedsSnapshot                           // On KindApplied: the sender's log lacks the receiver's entry.
 	flagDataLoss                                // The sender knows that it has lost data, and has not been Current since.
 	flagLagging                                 // The sender applies entries at least LagThreshold after their commit.
-	flagEpoch                                   // The header has an epoch.
-	flagEpochApplied                            // The sender has applied the first entry of that epoch.
 	flagRejoin                                  // The header has receiverRejoin.
 	flagNoPointDeletes                          // DiskState.RefusesPointDeletes of the sender.
 	flagNoWrites                                // DiskState.RefusesWrites of the sender.
@@ -106,8 +93,6 @@ type Message struct {
 	rank int
 	// Floor is that of the sender's node.
 	Floor hlc.Timestamp
-	// Epoch is the latest that the sender has logged or joined.
-	Epoch identity.Epoch
 
 	Term, Index, LogTerm, MatchIndex, Round, Generation uint64
 	Timestamp                                           hlc.Timestamp

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -69,9 +68,7 @@ func (host raftHost) Send(raftMessage raft.Message) {
 }
 
 func (replica *Replica) stepRaft(message *raft.Message) {
-	if err := replica.raft.Step(message); errors.Is(err, raft.ErrCommitConflict) {
-		replica.handleCommitConflict(message.From)
-	} else if err != nil {
+	if err := replica.raft.Step(message); err != nil {
 		replica.host.Listener.OnStorageError(replica, err)
 	}
 	replica.observeRaft()

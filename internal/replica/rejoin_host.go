@@ -157,7 +157,7 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 		Voters: replica.getVoterConfiguration(), Generation: replica.state.Descriptor.Generation, LoggedDescriptor: logged,
 		Term: replica.raft.GetTerm(), LastEntry: rejoin.Position{Term: lastTerm, Index: lastIndex},
 		CommitIndex: replica.raft.GetCommitIndex(), HighestTimestamp: replica.highestLogTimestamp,
-		AppliedIndex: replica.state.AppliedIndex, AppliedTerm: replica.state.AppliedTerm,
+		AppliedIndex:  replica.state.AppliedIndex,
 		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 		Leader: replica.leaderID, HasLostData: driver.hasLostData(), IsPreferred: replica.isPreferred,
 		Excluded: replica.listExcludedVoters(), IsBehindRecovery: replica.compareWithRecovery() < 0,
@@ -203,7 +203,6 @@ func (driver *rejoinDriver) readLoggedDescriptor() (*pb.ShardDescriptor, error) 
 			logged.Replicas = change.Replicas
 		}
 	}
-	logged.Generation = max(logged.Generation, replica.epochs.logged.GetFirstNumber()+replica.countChangesAfterRecovery())
 	return logged, nil
 }
 
@@ -302,11 +301,7 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 func (proposer *proposer) proposeRejoinOfAll(action rejoin.ProposeRejoinOfAll) {
 	replica := proposer.replica
 	var builder shard.EntryBuilder
-	command := &shardpb.Rejoin{}
-	if action.Epoch != 0 {
-		replica.setEpochStart(command, action.Epoch)
-	}
-	builder.AddCommand(makeRejoin(command))
+	builder.AddCommand(makeRejoin(&shardpb.Rejoin{}))
 	replica.highestLogTimestamp = action.Timestamp
 	proposer.proposeEntry(builder.Finish(replica.highestLogTimestamp))
 }

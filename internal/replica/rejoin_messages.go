@@ -1,18 +1,12 @@
 package replica
 
 import (
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
-
-// PermitRecovery gives the replica an operator's permit for its shard.
-func (replica *Replica) PermitRecovery(permit *pb.RecoveryPermit) {
-	replica.rejoin.stepRejoin(rejoin.Permit{Participants: rejoin.DecodeParticipants(permit)})
-}
 
 // sendToPeersAndLeader also reaches a leader that the descriptor lacks.
 func (driver *rejoinDriver) sendToPeersAndLeader(message Message) {
@@ -53,8 +47,7 @@ func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoi
 		})
 		replica.leadership.sendHeartbeat(to)
 	case rejoin.Nomination:
-		payload, _ := rejoin.EncodeParticipants(event.Participants).MarshalVT() // It never fails.
-		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: payload})
+		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: rejoin.EncodeParticipants(event.Participants)})
 	}
 }
 
@@ -96,20 +89,15 @@ func (driver *rejoinDriver) handleAdmission(message *Message) {
 }
 
 func (driver *rejoinDriver) handleNomination(message *Message) {
-	var participants pb.RecoveryPermit
-	switch err := participants.UnmarshalVT(message.Payload); {
+	switch participants, err := rejoin.DecodeParticipants(message.Payload); {
 	case err != nil:
 		driver.replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
 	case driver.IsCurrent() && driver.replica.election.hasLiveLeader():
 		// The nomination or the leader is outdated. A recovery election would make the shard depend on every voter.
 		driver.replica.QueryLeader()
-	case !driver.replica.host.Clock.HasReference() && rejoin.MayGiveUpEntries(rejoin.DecodeParticipants(&participants)):
-		// The epoch would come from an unchecked clock. No leader could serve without a reference either.
 	case driver.canStartRecovery():
-		incarnation := driver.replica.host.drawIncarnation() // Its lowest bit is not random.
 		driver.stepRejoin(rejoin.Nomination{
-			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
-			NextIncarnation: incarnation, RecoveryTerm: driver.replica.getRecoveryTerm(message.Term, uint64(incarnation)>>1),
+			HighestTerm: message.Term, Participants: participants, NextIncarnation: driver.replica.host.drawIncarnation(),
 		})
 	}
 }

@@ -36,14 +36,13 @@ type Replica struct {
 	observedTerm uint64
 	// highestLogTimestamp is at or above every timestamp in the checkpoint and the log.
 	highestLogTimestamp hlc.Timestamp
-	// descriptorChangeIndexes are the unapplied splits, membership changes and recoveries, in log order.
+	// descriptorChangeIndexes are the unapplied splits and membership changes, in log order.
 	descriptorChangeIndexes []uint64
 	// loggedRolesVersion is a part of GetRolesVersion.
 	loggedRolesVersion *shardpb.SettingVersion
 	// loggedRejoins has the rejoins of the checkpoint and the log. recentRejoins includes every unapplied one, in log order.
 	loggedRejoins shard.Rejoins
 	recentRejoins []loggedRejoin
-	epochs        epochState
 	// appliedRejoinTimestamp is that of this replica in state.Rejoins, which each append would otherwise search.
 	appliedRejoinTimestamp hlc.Timestamp
 	firstTimestamped       firstTimestampedEntry
@@ -95,7 +94,6 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 	replica.apply.replica, replica.checkpoint.replica, replica.lag.replica = replica, replica, replica
 	replica.appliedRejoinTimestamp = state.Rejoins.GetTimestamp(replica.id)
 	replica.cacheMemberIDs()
-	replica.updateEpochs()
 	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex,
 		state.AppliedTerm)
 	stored, lastIndex := replica.group.GetHardState(), replica.group.GetLastIndex()

@@ -13,7 +13,7 @@ import (
 
 // Segment is a span with the newest known route of its keys. After a split of which only one
 // side is known, the other side keeps the parent's route, whose replicas can name the new one.
-// Shards merge only in a recovery, whose route joins their segments, so a segment is always a union of whole shards.
+// A newer route joins the segments that it covers, so a segment is always a union of whole shards.
 type Segment struct {
 	Span keyspan.Span
 	// Route is nil if no route is known.
@@ -25,16 +25,13 @@ type Segment struct {
 type Cache struct {
 	// segments are sorted and cover every key.
 	segments []Segment
-	// mayLackLineages is set if an update without a lineage may be that of a recovered shard.
-	mayLackLineages bool
 }
 
 // NewCache returns a cache without routes.
 func NewCache() *Cache { return &Cache{segments: []Segment{{}}} }
 
-// NewClientCache is NewCache for a client. Its routes lack their lineages whenever its user lacks the role monitor, so
-// one without a lineage replaces any of a lower generation.
-func NewClientCache() *Cache { return &Cache{segments: []Segment{{}}, mayLackLineages: true} }
+// NewClientCache is NewCache.
+func NewClientCache() *Cache { return NewCache() }
 
 // Find returns the route of key, or nil.
 func (cache *Cache) Find(key []byte) *pb.Route { return cache.FindSegment(key).Route }
@@ -124,7 +121,7 @@ func (cache *Cache) Update(route *pb.Route) bool {
 			replacements = append(replacements, Segment{Span: keyspan.Span{Start: old.Span.Start, End: inside.Start}, Route: old.Route})
 		}
 		if last := len(replacements) - 1; last >= 0 && replacements[last].Route.GetShard() == merged.Shard {
-			replacements[last].Span.End = inside.End // A recovery has given up the split.
+			replacements[last].Span.End = inside.End
 		} else {
 			replacements = append(replacements, Segment{Span: inside, Route: merged})
 		}
@@ -141,11 +138,7 @@ func (cache *Cache) mergeRoutes(old, update *pb.Route) *pb.Route {
 	if old == nil {
 		return update
 	}
-	order, _ := update.Shard.CompareLineage(old.Shard)
-	if cache.mayLackLineages && len(update.Shard.Lineage) == 0 {
-		order = 0
-	}
-	hasNewerDescriptor := order > 0 || order == 0 && update.Shard.Generation > old.Shard.Generation
+	hasNewerDescriptor := update.Shard.Generation > old.Shard.Generation
 	// A term has one leader, but the old hint may name the target of a transfer that lost that term.
 	hasNewerHint := update.Term > old.Term || (update.Term == old.Term && update.LeaderNodeId != 0 && update.LeaderNodeId != old.LeaderNodeId)
 	switch {

@@ -90,7 +90,7 @@ func TestCacheFindsTheEdgesOfASpan(t *testing.T) {
 	require.Equal(t, `["p", unbounded)`, cache.FindEdge(keyspan.Span{}, true).Span.String())
 }
 
-func TestRecoveredRouteJoinsTheSegmentsOfAGivenUpSplit(t *testing.T) {
+func TestNewerRouteJoinsTheSegmentsThatItCovers(t *testing.T) {
 	cache, recovered := NewCache(), newRoute(2, 1<<24, "", "t", 0, 0)
 	cache.UpdateAll([]*pb.Route{newRoute(2, 2, "", "m", 1, 9), newRoute(3, 2, "m", "t", 0, 0), newRoute(4, 2, "t", "", 0, 0), recovered})
 	require.Len(t, cache.GetSegments(keyspan.Span{}), 2)

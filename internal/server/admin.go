@@ -27,7 +27,6 @@ const (
 
 var (
 	nodeStatusMethod = rpc.NewMethod[pb.GetNodeStatusRequest, pb.NodeStatus](64)
-	recoverMethod    = rpc.NewMethod[pb.RecoverRequest, pb.RecoverResponse](65)
 )
 
 // registerPeerMethods answers the calls of the peers' admin services.
@@ -42,14 +41,6 @@ func (server *Server) registerPeerMethods() {
 			}
 		}()
 	})
-	recoverMethod.Handle(endpoint, func(from identity.NodeID, request *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
-		server.logger.Warn("an operator permits elections without the missing voters",
-			"through_node_id", from, "shard_count", len(request.Permits))
-		for _, permit := range request.Permits {
-			server.node.Store.PermitRecovery(permit)
-		}
-		respond(&pb.RecoverResponse{})
-	})
 }
 
 type adminService struct {
@@ -63,21 +54,6 @@ func (service *adminService) GetNodeStatus(ctx context.Context, request *pb.GetN
 
 func (service *adminService) GetClusterStatus(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
 	return service.server.getClusterStatus(ctx, request)
-}
-
-func (service *adminService) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
-	if len(request.Permits) == 0 {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"permits is empty, expected the recovery_permit of at least one shard from GetClusterStatus")
-	}
-	replies, err := callEveryNode(ctx, service.server, recoverMethod, request)
-	response := &pb.RecoverResponse{}
-	for _, reply := range replies {
-		if reply.err == nil {
-			response.NodeIds = append(response.NodeIds, reply.node.Id)
-		}
-	}
-	return response, err
 }
 
 func (service *adminService) FinalizeVersion(ctx context.Context, request *pb.FinalizeVersionRequest) (*pb.FinalizeVersionResponse, error) {
@@ -174,8 +150,14 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 	if err != nil {
 		return nil, err
 	}
-	cluster, stored := summarizeCluster(nodes, routes, request.IncludeHealthyShards), server.identity.Load()
+	cluster, stored := summarizeCluster(nodes, routes, server.node.Directory.GetRecoveries().GetLastPlan(), request.IncludeHealthyShards), server.identity.Load()
 	cluster.Warnings = append(cluster.Warnings, erasureWarnings...)
+	if cluster.IsRecoveryUnfinished, err = readOnLoop(ctx, server, server.node.Directory.IsRecoveryUnfinished); err != nil {
+		return nil, err
+	}
+	if cluster.IsRecoveryUnfinished {
+		cluster.Warnings = append(cluster.Warnings, "no purge becomes erased, and a new purge name needs --cutoff, until 'tidemark recover finish'")
+	}
 	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
 	for _, node := range nodes {
 		node.Replicas = nil
@@ -222,7 +204,6 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 		restrictions |= liveness.RestrictionClockOffset
 	}
 	status.LeadRestriction = strings.Join(restrictions.ListNames(), ", ")
-	status.GivenUpWrites = server.node.Store.ListGivenUpWrites()
 	for _, descriptor := range server.node.Directory.ListMissingReplicas() {
 		if server.node.Store.HasLostShard(descriptor.GetShardID()) {
 			status.LostShardIds = append(status.LostShardIds, descriptor.Id)

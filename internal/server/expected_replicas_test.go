@@ -19,7 +19,7 @@ func addDirectory(nodes []*pb.NodeStatus, roles, states string) []*pb.NodeStatus
 func TestToleratedFailuresIncludeTheDirectory(t *testing.T) {
 	for states, expected := range map[string]uint32{"LFFFF": 2, "LFFF-": 1, "LFF--": 0, "FF---": 0} {
 		nodes := addDirectory(newNodes(newDescriptor(2, "", "", "VVVVV"), "LFFFF"), "VVVVV", states)
-		require.Equal(t, expected, summarizeCluster(nodes, nil, false).ToleratedFailureCount, states)
+		require.Equal(t, expected, summarizeCluster(nodes, nil, nil, false).ToleratedFailureCount, states)
 	}
 }
 
@@ -28,7 +28,7 @@ func TestVotersThatHaveLostTheirReplicaAreNamed(t *testing.T) {
 	for _, node := range nodes[:3] {
 		node.LostShardIds = []uint64{2}
 	}
-	shard := summarizeCluster(nodes, nil, false).Shards[0]
+	shard := summarizeCluster(nodes, nil, nil, false).Shards[0]
 	require.Equal(t, []uint32{1, 2, 3}, shard.DataLossNodeIds)
 	require.Regexp(t, "needs the directory.*data lost on nodes 1, 2, 3", shard.Explanation)
 }

@@ -80,7 +80,7 @@ func TestEveryChangingMethodHasAFence(t *testing.T) {
 	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|WaitFor|Probe)`)
 	// No later call reverses these. The writes of a stream are those of Write. A load is ordered by its as-of time.
 	irreversible := []string{
-		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "FinishRecovery", "Join", "CreateCluster",
+		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {

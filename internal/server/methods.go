@@ -75,7 +75,6 @@ var methodGuards = map[string]methodGuard{
 	pb.Admin_GetNodeStatus_FullMethodName:    {security.LevelMonitor, smallRequest, directoryCallCount, isRead},
 	pb.Admin_GetClusterStatus_FullMethodName: {security.LevelMonitor, smallRequest, directoryCallCount, isRead},
 	pb.Admin_Verify_FullMethodName:           {security.LevelAdmin, smallRequest, directoryCallCount, isRead},
-	pb.Admin_Recover_FullMethodName:          {security.LevelAdmin, largeRequest, directoryCallCount, isChange},
 	pb.Admin_FinishRecovery_FullMethodName:   {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
 	pb.Admin_FinalizeVersion_FullMethodName:  {security.LevelAdmin, smallRequest, directoryCallCount, isChange},
 

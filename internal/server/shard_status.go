@@ -10,7 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/replica/rejoin"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -18,8 +18,8 @@ import (
 type shardReports map[identity.NodeID]*pb.ReplicaStatus
 
 // summarizeCluster derives the state of every shard from the nodes' replicas. knownRoutes covers
-// the shards of which no replica answers.
-func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHealthyShards bool) *pb.ClusterStatus {
+// the shards of which no replica answers. plan has founded the cluster, unless it is nil.
+func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *recovery.Plan, includeHealthyShards bool) *pb.ClusterStatus {
 	routes, directoryRoutes := routing.NewCache(), routing.NewCache()
 	addRoute := func(route *pb.Route) {
 		if route.Shard.GetShardID() == identity.DirectoryShardID {
@@ -33,7 +33,9 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	}
 	reports := map[identity.ShardID]shardReports{}
 	lossNodeIDs := map[uint64][]uint32{}
+	isReachable := map[identity.NodeID]bool{}
 	for _, node := range nodes {
+		isReachable[identity.NodeID(node.NodeId)] = node.Error == ""
 		for _, shardID := range node.LostShardIds {
 			lossNodeIDs[shardID] = append(lossNodeIDs[shardID], node.NodeId)
 		}
@@ -48,24 +50,22 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	}
 
 	summarize := func(route *pb.Route) *pb.ShardStatus {
-		return summarizeShard(route, reports[route.GetShard().GetShardID()], lossNodeIDs[route.GetShard().GetId()])
+		answers := shardReports{}
+		for _, member := range route.GetShard().GetReplicas() {
+			if isReachable[member.GetNode()] {
+				answers[member.GetNode()] = reports[route.Shard.GetShardID()][member.GetNode()]
+			}
+		}
+		return summarizeShard(route, answers, lossNodeIDs[route.GetShard().GetId()], plan)
 	}
 	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil))}
 	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
-	var discardedShardIDs []uint64
 	for _, segment := range routes.GetSegments(keyspan.Span{}) {
 		route := segment.Route
 		if route == nil {
 			route = &pb.Route{Shard: &pb.ShardDescriptor{Start: segment.Span.Start, End: segment.Span.End}}
 		}
 		shard := summarize(route)
-		if shard.NeedsRecovery && slices.Contains(discardedShardIDs, route.Shard.Id) {
-			shard.NeedsRecovery, shard.RecoveryPermit = false, nil
-			shard.Explanation += "; 'tidemark recover' discards this shard, because the voters that answer for its parent have lost the split"
-		} else if shard.NeedsRecovery {
-			shard.DiscardedShardIds = listDiscardedShards(route.Shard, reports[route.Shard.GetShardID()], routes)
-			discardedShardIDs = append(discardedShardIDs, shard.DiscardedShardIds...)
-		}
 		cluster.ShardCount++
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
 		if !shard.IsAvailable {
@@ -84,52 +84,11 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes),
 		slices.Concat(directoryRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
 	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
-	cluster.Warnings = append(cluster.Warnings, listHistoryConflicts(nodes, routes, directoryRoutes)...)
-	for _, node := range nodes {
-		for _, report := range node.GivenUpWrites {
-			cluster.Warnings = append(cluster.Warnings, fmt.Sprintf("node %d: %s", node.NodeId, report))
-		}
-	}
 	return cluster
 }
 
-// listHistoryConflicts describes, for each node, the first replica whose lineage conflicts with the route of its start key.
-func listHistoryConflicts(nodes []*pb.NodeStatus, routes, directoryRoutes *routing.Cache) (warnings []string) {
-	for _, node := range nodes {
-		for _, replica := range node.Replicas {
-			own := replica.Route.Shard
-			other := routes.Find(own.Start).GetShard()
-			if own.GetShardID() == identity.DirectoryShardID {
-				other = directoryRoutes.Find(nil).GetShard()
-			}
-			if _, isConflict := own.CompareLineage(other); isConflict {
-				warnings = append(warnings, fmt.Sprintf("node %d: shard %d of epoch %d and shard %d of epoch %d continue two recoveries that "+
-					"did not know each other; both are kept, see \"After a recovery\" in the runbook", node.NodeId, own.Id, own.GetEpoch(), other.Id, other.GetEpoch()))
-				break
-			}
-		}
-	}
-	return warnings
-}
-
-// listDiscardedShards returns the other shards that start in the span of every voter of descriptor that gave a report.
-func listDiscardedShards(descriptor *pb.ShardDescriptor, reports shardReports, routes *routing.Cache) (ids []uint64) {
-	var span keyspan.Span
-	for node, report := range reports {
-		if descriptor.FindReplica(node).IsVoter() {
-			span = span.Intersect(report.Route.Shard.GetKeySpan())
-		}
-	}
-	for _, route := range routes.List(span) {
-		if route.Shard.Id != descriptor.Id && span.ContainsKey(route.Shard.Start) && !slices.Contains(ids, route.Shard.Id) {
-			ids = append(ids, route.Shard.Id)
-		}
-	}
-	return ids
-}
-
 // summarizeShard describes one shard. lossNodeIDs are the nodes that answer, but have lost their replica of it.
-func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32) *pb.ShardStatus {
+func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32, plan *recovery.Plan) *pb.ShardStatus {
 	descriptor := route.GetShard()
 	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
 	var voterCount int
@@ -176,10 +135,8 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32)
 	hasLeader, hasDiskQuorum := shard.Route.LeaderNodeId != 0, descriptor.HasQuorum(hasWorkingDisk)
 	shard.IsAvailable = hasDiskQuorum && hasLeader
 	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !slices.Contains(shard.DataLossNodeIds, uint32(id.GetNode())) })
-	shard.NeedsRecovery = hasQuorum && !hasLeader && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
-	if shard.NeedsRecovery {
-		shard.RecoveryPermit = rejoin.MakePermit(descriptor.GetShardID(), reports)
-	}
+	view := recovery.ShardView{Descriptor: descriptor, Replicas: reports, DataLossNodeIDs: shard.DataLossNodeIds, Plan: plan}
+	shard.NeedsRecovery = !hasLeader && view.NeedsRecovery()
 	if shard.IsAvailable {
 		shard.ToleratedFailureCount = countToleratedFailures(descriptor, func(id identity.ReplicaID) bool { return isVerified(id) && hasWorkingDisk(id) })
 		shard.PutRefusal = reports[identity.NodeID(shard.Route.LeaderNodeId)].PutRefusal
@@ -189,14 +146,14 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32)
 	switch {
 	case voterCount == 0:
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
-	case !hasQuorum && hasLostQuorum:
-		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone; they first need a copy, and that needs the directory")
-	case !hasQuorum:
-		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
 	case shard.NeedsRecovery && hasLostQuorum:
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and an election needs 'tidemark recover'")
 	case shard.NeedsRecovery:
 		reasons = append(reasons, "too few voters can prove that their disks are current, so an election needs every voter, or 'tidemark recover'")
+	case !hasQuorum && hasLostQuorum:
+		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and none that answers has a copy")
+	case !hasQuorum:
+		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
 	case !hasDiskQuorum:
 		reasons = append(reasons, "too few voters have a working disk")
 	case !hasLeader:

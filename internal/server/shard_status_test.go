@@ -73,7 +73,7 @@ func TestShardAvailability(t *testing.T) {
 		{"V", "L", true, false, 0, ""},
 	} {
 		nodes := newNodes(newDescriptor(2, "", "", test.roles), test.states)
-		cluster := summarizeCluster(addDirectory(nodes, test.roles, test.states), nil, true)
+		cluster := summarizeCluster(addDirectory(nodes, test.roles, test.states), nil, nil, true)
 		require.Len(t, cluster.Shards, 1)
 		shard := cluster.Shards[0]
 		require.Equal(t, []any{test.isAvailable, test.needsRecovery, test.toleratedCount, test.explanation == ""},
@@ -84,7 +84,7 @@ func TestShardAvailability(t *testing.T) {
 
 func TestKeysWithoutAnsweringReplicasAreUnavailable(t *testing.T) {
 	knownRoutes := []*pb.Route{{Shard: newDescriptor(3, "g", "p", "VVVVV")}}
-	cluster := summarizeCluster(newNodes(newDescriptor(2, "", "g", "VVVVV"), "LFFFF"), knownRoutes, false)
+	cluster := summarizeCluster(newNodes(newDescriptor(2, "", "g", "VVVVV"), "LFFFF"), knownRoutes, nil, false)
 	require.False(t, cluster.IsAvailable)
 	require.False(t, cluster.Directory.IsAvailable)
 	require.Equal(t, []uint32{3, 2}, []uint32{cluster.ShardCount, cluster.UnavailableShardCount})
@@ -95,9 +95,9 @@ func TestKeysWithoutAnsweringReplicasAreUnavailable(t *testing.T) {
 func TestShardWhoseLeaderRefusesPutsIsListed(t *testing.T) {
 	nodes := newNodes(newDescriptor(2, "", "", "VVVVV"), "LSFFF")
 	nodes[1].Replicas[0].PutRefusal = "outdated"
-	require.Empty(t, summarizeCluster(nodes, nil, false).Shards)
+	require.Empty(t, summarizeCluster(nodes, nil, nil, false).Shards)
 	nodes[0].Replicas[0].PutRefusal = "full"
-	cluster := summarizeCluster(nodes, nil, false)
+	cluster := summarizeCluster(nodes, nil, nil, false)
 	require.Equal(t, []uint32{1, 0}, []uint32{cluster.PutRefusingShardCount, cluster.UnderReplicatedShardCount})
 	require.Equal(t, "full", cluster.Shards[0].PutRefusal)
 }
@@ -114,7 +114,7 @@ func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
 		for index, name := range names {
 			nodes[index].Zone = name
 		}
-		require.Regexp(t, expected, strings.Join(summarizeCluster(nodes, nil, false).Warnings, "|"))
+		require.Regexp(t, expected, strings.Join(summarizeCluster(nodes, nil, nil, false).Warnings, "|"))
 	}
 }
 

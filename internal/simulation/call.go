@@ -87,6 +87,7 @@ func (call *call) isRouted() bool {
 
 func (call *call) makeAttempt() {
 	client, cluster := call.client, call.client.cluster
+	client.followSuccessor()
 	if call.request.Direct = false; !call.isRouted() {
 		client.sendAttempt(drawElement(cluster.random, cluster.machines...), call.request, call.handleResponse)
 		return

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -22,7 +23,9 @@ type client struct {
 	// clockOffset is added to the timestamps of its request IDs.
 	clockOffset time.Duration
 	sequencer   routing.Sequencer
-	routes      *routing.Cache
+	// routes are those of the cluster that plan has founded.
+	routes *routing.Cache
+	plan   *recovery.Plan
 	*routing.Router
 	// backoffFactor stretches the backoffs, because retries would otherwise dominate the cost of a run.
 	backoffFactor time.Duration
@@ -41,13 +44,23 @@ func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client 
 		Loop: cluster.world, Random: cluster.random, SendProbe: created.sendProbe,
 		IsUp: func(node identity.NodeID) bool {
 			target := cluster.findMachine(node)
-			return target != nil && target.node != nil
+			return target != nil && target.node != nil && target.isInCluster()
 		},
 	})
 	for _, descriptor := range cluster.founding.GetDescriptors()[1:] {
 		created.routes.Update(&pb.Route{Shard: descriptor})
 	}
 	return created
+}
+
+// followSuccessor replaces the routes of a predecessor.
+func (client *client) followSuccessor() {
+	if plan := client.cluster.successor.plan; plan != client.plan && plan != nil {
+		client.plan, client.routes = plan, routing.NewCache()
+		for _, planned := range plan.Shards[1:] {
+			client.routes.Update(&pb.Route{Shard: planned.Shard})
+		}
+	}
 }
 
 func (client *client) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
@@ -85,7 +98,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 	encoded, _ := request.MarshalVT()
 	cluster.world.Schedule(client.drawLatency()+client.pathDelays[id], func() {
 		process, server, received := target.process, target.node, &pb.Request{}
-		if server == nil || received.UnmarshalVT(encoded) != nil {
+		if server == nil || !target.isInCluster() || received.UnmarshalVT(encoded) != nil {
 			fail(false)
 			return
 		}

@@ -41,7 +41,8 @@ func (cluster *cluster) addCopy(opened *replica.Replica) *durableCopy {
 	model := &cluster.replication
 	added := &durableCopy{shard: model.findShard(opened.GetShardID()), node: opened.GetID().GetNode(), replica: opened}
 	if added.shard == nil {
-		initialIndex := opened.GetCheckpointState().AppliedIndex
+		checkpoint := opened.GetCheckpointState()
+		initialIndex := max(checkpoint.AppliedIndex, cluster.successor.plan.GetFirstLeaderEntry(checkpoint.Descriptor).GetIndex())
 		added.shard = &shardModel{
 			id: opened.GetShardID(), initialIndex: initialIndex, committedTerms: make([]uint64, initialIndex+1),
 			leaders: map[uint64]*replica.Replica{}, sentVotes: map[identity.ReplicaID]replica.Vote{},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
 // runGivenUpOperations acknowledges writes, purges, splits and moves, whose outcome the checker then takes for unknown.
@@ -43,19 +43,19 @@ func (scenario *scenario) runGivenUpOperations() {
 	history.acknowledged = history.acknowledged[:acknowledgedCount]
 }
 
-// recoverAmong permits the recovery of every shard of the running machines.
-func (scenario *scenario) recoverAmong(present []*machine) {
-	for _, shard := range scenario.listShards() {
-		reports := map[identity.NodeID]*pb.ReplicaStatus{}
-		for id, info := range shard.infos {
-			reports[id] = info.MakeReport()
-		}
-		permit := rejoin.MakePermit(shard.descriptor.GetShardID(), reports)
-		for _, machine := range present {
-			running := machine.node
-			running.Loop.Post(func() { running.Store.PermitRecovery(permit) })
-		}
-	}
+// recoverAmong founds a successor of the running machines, and waits until they run again.
+func (scenario *scenario) recoverAmong(members []*machine) {
+	operator := scenario.newOperator(members, func(delay time.Duration) bool {
+		scenario.runFor(delay)
+		return scenario.failure == nil
+	})
+	survey, err := operator.SurveyCluster()
+	require.NoError(scenario.t, err)
+	require.NoError(scenario.t, survey.Refusal)
+	_, err = operator.FoundSuccessor(survey, scenario.random.Uint64()|1)
+	require.NoError(scenario.t, err)
+	_, err = operator.SurveyCluster()
+	require.NoError(scenario.t, errors.Join(scenario.failure, err))
 }
 
 func isRecovered(member *machine) bool {
@@ -106,6 +106,7 @@ func (scenario *scenario) giveUp(operations func(), absent, present []*machine) 
 	}
 	clear(scenario.observed.descriptors)
 	scenario.runFor(time.Second)
+	present = scenario.listRunning()
 	scenario.recoverAmong(present)
 	require.True(scenario.t, scenario.waitUntil(func() bool {
 		return !slices.ContainsFunc(present, func(member *machine) bool { return !isRecovered(member) })
@@ -141,6 +142,7 @@ func (scenario *scenario) returnUnderLoad(absent []*machine) {
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
 	scenario.startLoad()
 	scenario.runFaultPhase()
+	scenario.allowRecovery() // It wipes the disks of the predecessor.
 }
 
 func TestVoterErasedByAGivenUpMoveIsRebuilt(t *testing.T) {
@@ -155,7 +157,15 @@ func TestVoterErasedByAGivenUpMoveIsRebuilt(t *testing.T) {
 			scenario.runFor(5 * time.Second)
 		}, absent, scenario.machines[:founderCount-1])
 		scenario.endFaults()
+		scenario.allowRecovery()
 		scenario.runFor(30 * time.Second)
 		require.NoError(t, scenario.findProblem())
 	})
+}
+
+func (scenario *scenario) splitAt(keyIndex int) {
+	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+		scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(makeKey(keyIndex), done) })
+	}))
+	scenario.runFor(time.Second)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -18,12 +19,17 @@ func (scenario *scenario) loseQuorumOfOldVoters(stop func(*machine)) (survivors 
 	scenario.putKey(1, 1)
 	voters, replaced := scenario.listVoters(), scenario.startMove()
 	stopped := []*machine{replaced, voters[0], voters[2]}
-	survivors = slices.DeleteFunc(slices.Clone(scenario.machines), func(machine *machine) bool { return slices.Contains(stopped, machine) })
+	survivors = slices.DeleteFunc(slices.Clone(scenario.machines[:founderCount+1]), func(machine *machine) bool { return slices.Contains(stopped, machine) })
 	hasLeft := func(machine *machine) bool {
 		return machine.node.Store.GetRoute(firstShard).Shard.FindReplica(replaced.id) == nil
 	}
+	hasCommittedEnd := func() bool {
+		state := voters[0].findReplica(firstShard).Inspect()
+		isJoint := state.Applied.Descriptor.FindReplica(replaced.id).GetRole() == pb.ReplicaRole_REPLICA_ROLE_OUTGOING
+		return hasLeft(voters[0]) || isJoint && state.HasUnappliedChange && state.CommitIndex > state.Applied.AppliedIndex
+	}
 	scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
-		if channel != transport.ChannelReplica || !hasLeft(voters[0]) {
+		if channel != transport.ChannelReplica || !hasCommittedEnd() {
 			return true
 		}
 		message, err := replica.DecodeMessage(payload)
@@ -48,7 +54,8 @@ func TestThreeNewVotersServeAfterAMoveWhoseEndTheDirectoryRecorded(t *testing.T)
 }
 
 func TestRecoverEndsAMoveWhoseEndTheDirectoryRecorded(t *testing.T) {
-	runScenario(t, addSixthMachine, func(scenario *scenario) {
+	runScenario(t, addThreeMachines, func(scenario *scenario) {
+		scenario.moveDirectoryQuorum()
 		for _, survivor := range scenario.loseQuorumOfOldVoters(func(machine *machine) { machine.powerOff(forever) }) {
 			survivor.powerOff(time.Millisecond)
 		}

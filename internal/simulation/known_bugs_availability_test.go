@@ -134,7 +134,8 @@ func TestHealedLinksServeAsRelays(t *testing.T) {
 
 // The survivors are the new voter and two old ones, none of which has stored the commit of the move's end.
 func TestRecoverEndsAMoveThatOnlyLostDisksKnewToBeFinished(t *testing.T) {
-	runScenario(t, addSixthMachine, func(scenario *scenario) {
+	runScenario(t, addThreeMachines, func(scenario *scenario) {
+		scenario.moveDirectoryQuorum()
 		scenario.putKey(1, 1)
 		voters, replaced := scenario.listVoters(), scenario.startMove()
 		require.True(scenario.t, scenario.runUntil(func() bool {
@@ -151,7 +152,7 @@ func TestRecoverEndsAMoveThatOnlyLostDisksKnewToBeFinished(t *testing.T) {
 		scenario.runFor(time.Second)
 		scenario.allowRecovery()
 		scenario.runFor(10 * time.Second)
-		assert.NoError(knownbug.ExpectFailure(scenario.t, "joint-configuration-stall"), scenario.tryPutUnlessWaiting(1, firstShard, unprovenReason))
+		require.NoError(scenario.t, scenario.tryPutUnlessWaiting(1, firstShard, unprovenReason))
 	})
 }
 

@@ -61,6 +61,8 @@ func TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory(t *testing.T) {
 	}
 	require.True(t, scenario.hasRow(gateway, 6))
 
+	scenario.finishRecoveryThrough(gateway)
+
 	// A name that is new after the recovery behaves as usual, also before its receipt is published.
 	fresh := scenario.servePurge(gateway, scenario.makeSealedPurge("new", 4))
 	require.False(t, scenario.hasRow(gateway, 4))
@@ -68,11 +70,45 @@ func TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory(t *testing.T) {
 	require.NoError(t, scenario.failure)
 }
 
+func (scenario *scenario) finishRecoveryThrough(gateway *machine) {
+	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+		gateway.process.Post(func() { gateway.node.Directory.FinishRecovery(done) })
+	}))
+}
+
+func TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished(t *testing.T) {
+	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
+	var first *pb.WriteResponse
+	giveUp(func() { first = scenario.servePurge(gateway, scenario.makePurge("job", 1)) })
+	scenario.runFor(time.Minute)
+	scenario.servePut(gateway, 1)
+	scenario.servePut(gateway, 4)
+	relative, byKey := scenario.makePurge("job", 1), scenario.makePurge("job")
+	relative.Cutoff, relative.Purge.CutoffArgument = scenario.servePut(gateway, 2), "--written-before 1ns"
+	byKey.Mutations = []*pb.Mutation{{Key: makeKey(1), Delete: true}}
+	for _, write := range []*pb.WriteRequest{
+		scenario.makePurge("job", 1), scenario.makePurge("job", 4), scenario.makeSealedPurge("job", 1), relative, byKey,
+	} {
+		require.ErrorContains(t, scenario.serveWrite(gateway, write).Error, "needs an explicit cutoff")
+	}
+	explicit := scenario.makePurge("job", 1)
+	explicit.Cutoff = first.Cutoff
+	scenario.servePurge(gateway, explicit)
+	require.True(t, scenario.hasRow(gateway, 1))
+	require.True(t, scenario.hasRow(gateway, 4))
+
+	scenario.finishRecoveryThrough(scenario.machines[founderCount+1])
+	scenario.servePurge(gateway, scenario.makePurge("another job", 4))
+	require.False(t, scenario.hasRow(gateway, 4))
+}
+
+// The operator finishes the recovery although a lost purge will be rerun.
 func TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped(t *testing.T) {
 	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
 	giveUp(func() { scenario.servePurge(gateway, scenario.makePurge("job", 1)) })
 	scenario.runFor(time.Minute)
 	scenario.servePut(gateway, 1)
+	scenario.finishRecoveryThrough(gateway)
 	scenario.servePurge(gateway, scenario.makePurge("job", 1))
 	assert.True(knownbug.ExpectFailure(t, "recovered-directory-loses-names"), scenario.hasRow(gateway, 1))
 }

@@ -61,7 +61,7 @@ func (cluster *cluster) serveRequest(target *machine, request *pb.Request, respo
 		}
 		cluster.counts["checked: read quorums"]++
 		// The leader's term may have begun in the step in which the get arrived.
-		if cluster.givesUpEntries {
+		if cluster.givesUpEntries || !target.isInCluster() {
 			return
 		}
 		shard, term := cluster.replication.findShard(shardID), uint64(math.MaxUint64)

@@ -127,6 +127,9 @@ func (cluster *cluster) findProblem() error {
 			return fmt.Errorf("machine %d (node %d) does not run", machine.index, machine.id)
 		}
 	}
+	if id := cluster.successor.plan.GetSuccessorId(); id != cluster.successor.finishedID {
+		return fmt.Errorf("the recovery that founded cluster %d is unfinished", id)
+	}
 	shards := cluster.listShards()
 	if expected := len(cluster.replication.shards); len(shards) < expected {
 		return fmt.Errorf("%d shards have a running replica, expected %d", len(shards), expected)

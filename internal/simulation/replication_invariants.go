@@ -24,6 +24,8 @@ type replicationModel struct {
 	shards []*shardModel
 	// copies are on the disks now, or were on a disk that has been damaged.
 	copies []*durableCopy
+	// resetCount is the number of models before this one. Each successor has its own.
+	resetCount int
 }
 
 // shardModel is the history of one shard.
@@ -75,7 +77,7 @@ func (model *replicationModel) findShard(id identity.ShardID) *shardModel {
 
 // observeReplication checks the replicas of a process that has just started, at each of its steps.
 func (cluster *cluster) observeReplication(observed *machine) {
-	if cluster.givesUpEntries {
+	if cluster.givesUpEntries || !observed.isInCluster() {
 		return
 	}
 	store, id := observed.node.Store, observed.id
@@ -115,8 +117,11 @@ func (cluster *cluster) observeReplication(observed *machine) {
 			cluster.checkCopyCounts()
 		}
 	}
+	resetCount := cluster.replication.resetCount
 	observed.process.SetObserver(func(isCycleEnd bool) {
-		observeStep(isCycleEnd)
+		if cluster.replication.resetCount == resetCount {
+			observeStep(isCycleEnd)
+		}
 		cluster.checkSnapshotWatermarks(store)
 	})
 	observeStep(true)

@@ -4,10 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
@@ -16,12 +12,11 @@ import (
 // One voter fails meanwhile, so another recovery election could not finish.
 func (scenario *scenario) requireIgnoredNomination(forgetsLeader bool) {
 	shard, voters := scenario.findShard(firstShard), scenario.listVoters()
-	reports := map[identity.NodeID]*pb.ReplicaStatus{}
-	for id, info := range shard.infos {
-		reports[id] = info.MakeReport()
+	var participants []rejoin.Participant
+	for _, member := range shard.descriptor.Replicas {
+		participants = append(participants, rejoin.Participant{ID: member.GetReplicaID(), Incarnation: shard.infos[member.GetNode()].Incarnation})
 	}
-	payload, err := rejoin.MakePermit(firstShard, reports).MarshalVT()
-	require.NoError(scenario.t, err)
+	payload := rejoin.EncodeParticipants(participants)
 	leaderID, follower := shard.descriptor.FindReplica(voters[0].id).GetReplicaID(), voters[1]
 	term := shard.infos[follower.id].Term
 	voters[2].powerOff(forever)

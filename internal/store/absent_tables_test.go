@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -167,7 +168,7 @@ func TestOrphanLogRecordsItsLossOnce(t *testing.T) {
 	cluster.startNode(node)
 	node.store.checkNewReplica = func(created NewReplica) error {
 		if created.ShardID == childID {
-			return errGivenUp
+			return errors.New("refused")
 		}
 		return nil
 	}
@@ -222,15 +223,9 @@ func TestSoleVoterBehindItsWitnessServesAfterTheStepsThatItsErrorNames(t *testin
 
 // A peer's snapshot lets the three holders apply and checkpoint their logs without a leader. The manifests that return replace those checkpoints.
 func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
-	const childID = testShardID + 1
-	for _, name := range []string{"old log", "large log", "absent tables"} {
+	for _, name := range []string{"old log", "absent tables"} {
 		t.Run(name, func(t *testing.T) {
-			isChildWritten := name == "large log"
 			cluster := startTestCluster(t, 5)
-			if isChildWritten {
-				cluster.splitShard("m", childID)
-				cluster.world.RunFor(time.Second)
-			}
 			leader, followers := cluster.waitForLeader(), cluster.listFollowers()
 			holders := []*testNode{leader, followers[0], followers[1]}
 			followers[2].kill()
@@ -259,16 +254,6 @@ func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
 			for _, node := range holders {
 				node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
 			}
-			if isChildWritten {
-				cluster.sendPermit(cluster.makePermit(childID))
-				for range 3 {
-					cluster.fillShard()
-				}
-				cluster.world.RunFor(5 * time.Second)
-				for _, node := range holders {
-					require.Less(t, node.store.log.GetBytes(), 2*node.store.options.Budgets.LogBytes, "the shard without a leader pins the log")
-				}
-			}
 			cluster.world.RunFor(time.Minute)
 			require.Nil(t, cluster.findLeader(testShardID))
 			for _, node := range holders {
@@ -288,10 +273,6 @@ func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
 			cluster.recoverShard()
 			for _, key := range keys {
 				require.Equal(t, "acknowledged", cluster.get(key), key)
-			}
-			if isChildWritten {
-				cluster.sendPermit(cluster.makePermit(childID))
-				require.NotEmpty(t, cluster.get("row399"))
 			}
 		})
 	}

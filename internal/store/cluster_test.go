@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -46,6 +47,7 @@ type testNode struct {
 	store      *Store
 	clusterID  identity.ClusterID
 	isAlone    bool
+	plan       *recovery.Plan
 	// copyEndTime is when the node last finished a simulated copy of a large entry.
 	copyEndTime time.Duration
 }
@@ -90,7 +92,9 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	monitor := liveness.New(liveness.Options{NodeID: node.id, Loop: process, Transport: network, Clock: clock,
 		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
 	routes := routing.NewCache()
+	network.SetClusterID(identity.ClusterID(node.plan.GetSuccessorId()))
 	opened, err := Open(Options{
+		Plan:      node.plan,
 		Routes:    routes,
 		ClusterID: node.clusterID, IsInitialized: initialShards == nil && node.process != nil,
 		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),

@@ -4,13 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-func TestAcceptedLossOfAChildLetsItsParentRecover(t *testing.T) {
+func TestLossOfAChildLetsItsParentRecover(t *testing.T) {
 	const childID = testShardID + 1
 	for name, isSplitKnown := range map[string]bool{"no peer has the split": false, "a stopped peer has the split": true} {
 		t.Run(name, func(t *testing.T) {
@@ -38,18 +35,10 @@ func TestAcceptedLossOfAChildLetsItsParentRecover(t *testing.T) {
 			cluster.world.RunFor(5 * time.Second)
 			for _, node := range damaged {
 				require.Contains(t, node.store.ListCorruptShards(), childID, "its tables may return")
-				node.kill()
-				node.writeFile(t, testAcceptancePath, nil)
-				cluster.startNode(node)
 			}
-			cluster.world.RunFor(5 * time.Second)
 			cluster.startNode(late)
 			cluster.recoverShard()
 			require.Equal(t, "on five nodes", cluster.get("a"))
-			if isSplitKnown {
-				cluster.world.RunFor(5 * time.Second)
-				cluster.sendPermit(cluster.makePermit(childID))
-			}
 			require.Equal(t, "on five nodes", cluster.get("z"))
 		})
 	}
@@ -66,23 +55,13 @@ func TestIntactChildLetsItsCorruptParentRecover(t *testing.T) {
 	followers[3].kill()
 	cluster.splitShard("m", childID)
 	cluster.world.RunFor(time.Second)
-	recoverWithout := func(suffix string) {
-		for _, node := range damaged {
-			node.kill()
-			removeFiles(suffix)(node)
-			node.writeFile(t, testAcceptancePath, nil)
-		}
-		cluster.startNodes()
-		cluster.recoverShard()
-		cluster.world.RunFor(5 * time.Second)
-	}
-	recoverWithout(".table")
-	require.NotContains(t, damaged[0].store.ListCorruptShards(), childID)
-	assert.True(knownbug.ExpectFailure(t, "corrupt-child-blocks-recover"), cluster.findLeader(testShardID) != nil, "the parent has a leader")
-
-	for _, node := range followers[2:] {
+	cluster.put("z", "after the split")
+	for _, node := range damaged {
 		node.kill()
+		removeFiles(".table")(node)
 	}
-	recoverWithout("MANIFEST") // The runbook's remedy.
+	cluster.startNodes()
+	cluster.recoverShard()
 	require.Equal(t, "on five nodes", cluster.get("a"))
+	require.Equal(t, "after the split", cluster.get("z"))
 }

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestServingChildLetsItsCorruptParentRecover(t *testing.T) {
@@ -27,13 +24,11 @@ func TestServingChildLetsItsCorruptParentRecover(t *testing.T) {
 	cluster.startNode(followers[2])
 	cluster.startNode(followers[3])
 	cluster.recoverShard()
-	for _, node := range damaged {
-		node.kill()
-		node.writeFile(t, testAcceptancePath, nil)
-		cluster.startNode(node)
-	}
-	cluster.recoverShard()
-	cluster.world.RunFor(5 * time.Second)
 	require.Equal(t, "after the split", cluster.get("z"))
-	assert.True(knownbug.ExpectFailure(t, "corrupt-parent-blocks-recover"), cluster.findLeader(testShardID) != nil, "the parent has a leader")
+	require.Equal(t, "value", cluster.get("first"))
+	timestamp := max(cluster.put("a", "value"), cluster.put("z", "after the recovery"))
+	for _, node := range cluster.nodes {
+		cluster.requireValueOnReplica(node, "first", timestamp, "value")
+		cluster.requireValueOnReplica(node, "z", timestamp, "after the recovery")
+	}
 }

@@ -37,14 +37,10 @@ type lossRecord struct {
 	isChanged, isSaving bool
 	// orphanShardIDs may have a log but no checkpoint, because of a loss that is recorded already.
 	orphanShardIDs []uint64
-	// acceptedShardIDs were corrupt at a start with the acceptance file, and have not been verified since. They are not saved.
-	acceptedShardIDs []identity.ShardID
 	// offeredShards are those of which a leader has offered a snapshot since their loss. They are not saved.
 	offeredShards map[identity.ShardID]bool
 	// suspectTables are the numbers of the tables that a start must verify, because their replica has found corruption.
 	suspectTables []uint64
-	// replacements are those of the replicas that a conflicting recovery has discarded. No leader may have logged them yet.
-	replacements []*pb.ShardRecovery
 	// waiters run when the current contents are durable.
 	waiters []func()
 }
@@ -63,7 +59,6 @@ func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) erro
 		return nil
 	}
 	record.orphanShardIDs, record.suspectTables = contents.OrphanShardIds, contents.SuspectTableNumbers
-	record.replacements = contents.Replacements
 	for index, id := range contents.CompleteShardIds {
 		span := emptySpan
 		if index < len(contents.CompleteSpans) {
@@ -115,7 +110,6 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 		return
 	}
 	record.completeShards[id], record.isChanged = descriptor.GetKeySpan(), true
-	record.acceptedShardIDs = slices.DeleteFunc(record.acceptedShardIDs, func(acceptedID identity.ShardID) bool { return acceptedID == id })
 	record.orphanShardIDs = slices.DeleteFunc(record.orphanShardIDs, func(orphanID uint64) bool { return orphanID == uint64(id) })
 	if !descriptor.FindReplica(store.options.NodeID).IsVoter() {
 		record.unsavedShards[id] = true
@@ -128,7 +122,6 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 func (record *lossRecord) takeContents() *storepb.DataLoss {
 	record.isChanged = false
 	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs), SuspectTableNumbers: slices.Clone(record.suspectTables)}
-	contents.Replacements = slices.Clone(record.replacements)
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
 		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})

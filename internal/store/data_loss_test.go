@@ -84,8 +84,7 @@ func (cluster *testCluster) requireWaitForOperator(damaged []*testNode) {
 		}
 		cluster.startNodes()
 	}
-	cluster.world.RunFor(time.Millisecond) // A replica has no incarnation until it starts.
-	cluster.sendPermit(cluster.makePermit(testShardID))
+	cluster.recoverOn(cluster.nodes)
 	require.NotEmpty(cluster.t, cluster.get("row000"))
 
 	// The recovery ends the loss, so the next power failure needs no operator.
@@ -165,27 +164,6 @@ func TestTwoDamagedDisksAreRebuiltWithoutOperator(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestPermitDoesNotCountVoterWhoseLossItDoesNotAccept(t *testing.T) {
-	cluster := startTestCluster(t, 5)
-	holders := cluster.acknowledgeOnThreeNodes()
-	corruptFiles(".log")(holders[0])
-	for _, node := range cluster.nodes {
-		if !slices.Contains(holders[1:], node) {
-			cluster.startNode(node)
-		}
-	}
-	cluster.world.RunFor(time.Second)
-	permit := cluster.makePermit(testShardID)
-	for _, listed := range permit.Replicas {
-		listed.HasLostData = false
-	}
-	cluster.sendPermit(permit)
-	cluster.world.RunFor(10 * time.Second)
-	require.Nil(t, cluster.findLeader(testShardID))
-	cluster.startNode(holders[1])
-	require.Equal(t, "acknowledged", cluster.get("first"))
 }
 
 func TestNodeWithoutPeersKeepsTablesOfCorruptManifest(t *testing.T) {

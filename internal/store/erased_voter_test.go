@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-// A recovery gives up the move that has erased a voter. The power fails before the leader reaches that node, and removes the voter.
+// A recovery gives up the move that has erased a voter. That voter gets its replica back.
 func TestShardWithAnErasedVoterRecoversFromAPowerLoss(t *testing.T) {
 	cluster := startTestCluster(t, 6)
 	copies, leader, erased := cluster.copyDisks(), cluster.waitForLeader(), cluster.listFollowers()[0]
@@ -22,16 +20,11 @@ func TestShardWithAnErasedVoterRecoversFromAPowerLoss(t *testing.T) {
 	})
 	cluster.waitUntil("the removal", 10*time.Second, func() bool { return erased.store.GetStats().RemovedReplicas > 0 })
 	recovered := slices.DeleteFunc(slices.Clone(cluster.nodes[:5]), func(node *testNode) bool { return node == erased })
-	cluster.connectGroups(recovered)
 	cluster.restoreDisks(copies, recovered...)
-	cluster.recoverOn(testShardID, recovered)
-	cluster.put("later", "value")
+	cluster.recoverOn(cluster.nodes[:5])
+	timestamp := cluster.put("later", "value")
 
 	cluster.cutPowerAndRestart()
-	cluster.connectGroups(cluster.nodes)
-	cluster.world.RunFor(30 * time.Second)
-	if !assert.True(knownbug.ExpectFailure(t, "power-loss-waits-for-erased-voter"), cluster.findLeader(testShardID) != nil, "the shard has a leader") {
-		cluster.recoverOn(testShardID, recovered)
-	}
 	require.Equal(t, "value", cluster.get("later"))
+	cluster.requireValueOnReplica(erased, "later", timestamp, "value")
 }

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -32,32 +29,14 @@ func (store *Store) findKeptLog(snapshot *incomingSnapshot) *keptLog {
 	return nil
 }
 
-// hasEntryAfterTerm reports whether the log continues past term, which is of snapshot's history, so that a replica in that term may lack
-// its committed entries. It accepts a nil log, and zero for an unknown term.
-func (kept *keptLog) hasEntryAfterTerm(term uint64, snapshot *incomingSnapshot) bool {
-	if kept == nil || term == 0 || kept.GetTerm(kept.GetLastIndex()) <= term {
-		return false
-	}
-	if kept.checkpoint == nil || kept.hasEpoch(identity.GetEpoch(term)) {
-		return true
-	}
-	// The epochs of two histories come from clocks, and prove no order.
-	order, isConflict := snapshot.state.Descriptor.CompareLineage(kept.checkpoint.Descriptor)
-	return order <= 0 && !isConflict
-}
-
-// hasEpoch reports whether an entry of the log, or the one before them, is of epoch.
-func (kept *keptLog) hasEpoch(epoch identity.Epoch) bool {
-	baseIndex := kept.GetBaseIndex()
-	_, isFound := sort.Find(int(kept.GetLastIndex()-baseIndex)+1, func(offset int) int {
-		return cmp.Compare(epoch, identity.GetEpoch(kept.GetTerm(baseIndex+uint64(offset))))
-	})
-	return isFound
+// hasEntryAfterTerm reports whether the log continues past term, so that a replica in that term may lack its committed entries.
+// It accepts a nil log, and zero for an unknown term.
+func (kept *keptLog) hasEntryAfterTerm(term uint64) bool {
+	return kept != nil && term != 0 && kept.GetTerm(kept.GetLastIndex()) > term
 }
 
 // checkSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed
-// entry, or has a later term, which shows that the log was given up. It also refuses one whose last entry a recovery
-// in the log has given up. It accepts a nil log.
+// entry, or has a later term, which shows that the log was overwritten. It accepts a nil log.
 func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	if kept == nil || snapshot.isFromLeader {
 		return nil
@@ -66,10 +45,6 @@ func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.Snapshot
 	baseTerm := kept.GetTerm(baseIndex)
 	isEmptyOrphan := kept.checkpoint == nil && kept.GetLastIndex() == baseIndex // Its tables are kept in any case.
 	if snapshot.state.AppliedIndex >= baseIndex || snapshot.state.AppliedTerm > baseTerm || isEmptyOrphan {
-		lastEpoch := identity.GetEpoch(kept.GetTerm(kept.GetLastIndex()))
-		if identity.GetEpoch(snapshot.state.AppliedTerm) < lastEpoch && kept.isReplacedBy(snapshot) && kept.hasEntryAfterTerm(snapshot.state.AppliedTerm, snapshot) {
-			return makeRefusal("the snapshot precedes the recovery of epoch %d, which the replica's log continues", lastEpoch)
-		}
 		return nil
 	}
 	reply := makeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", snapshot.state.AppliedIndex, baseIndex)
@@ -81,12 +56,12 @@ func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.Snapshot
 }
 
 // isReplacedBy reports whether the log must go before snapshot is installed. The snapshot of a peer that does not lead may be
-// behind, so the log stays if it has the snapshot's last entry. A term belongs to one epoch, so the two then share their history.
+// behind, so the log stays if it has the snapshot's last entry.
 func (kept *keptLog) isReplacedBy(snapshot *incomingSnapshot) bool {
 	return kept != nil && (snapshot.isFromLeader || kept.GetTerm(snapshot.state.AppliedIndex) != snapshot.state.AppliedTerm)
 }
 
-// removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that a recovery gave up.
+// removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that it replaces.
 func (store *Store) removeKeptLog(kept *keptLog, done func()) {
 	kept.Remove()
 	local := store.shardsByID[kept.GetKey().ShardID]
@@ -105,7 +80,6 @@ func (store *Store) removeKeptLog(kept *keptLog, done func()) {
 // accepted their loss. It returns the machines that can start: one whose log has a gap waits for a snapshot instead.
 func (store *Store) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.Recovered, machines []*shard.Machine) ([]*shard.Machine, error) {
 	if isAccepted, err := store.options.isLossAccepted(); isAccepted || err != nil {
-		store.loss.acceptedShardIDs = store.ListCorruptShards()
 		return machines, err
 	}
 	isManifestStale := false

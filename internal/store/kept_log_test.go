@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,56 +35,6 @@ func TestKeptLogsThatAreRewrittenForSizeKeepTheLastCopiesOfAWrite(t *testing.T) 
 	cluster.startNode(followers[3])
 	cluster.recoverShard()
 	require.Equal(t, "acknowledged", cluster.get("first"))
-}
-
-// The former leader resumes with the belief that it leads, and has committed entries that the recovery gave up.
-func TestSnapshotFromBeforeARecoveryDoesNotReplaceAKeptLog(t *testing.T) {
-	damages := map[string]func(*testCluster, *testNode){
-		"tables": func(_ *testCluster, node *testNode) { node.reportCorruption(testShardID) },
-		"manifest": func(cluster *testCluster, node *testNode) {
-			node.kill()
-			removeFiles("MANIFEST")(node)
-			cluster.startNode(node)
-		},
-	}
-	for name, damage := range damages {
-		for _, givenUpCount := range []int{0, 20} {
-			t.Run(fmt.Sprintf("%s after %d given-up rows", name, givenUpCount), func(t *testing.T) {
-				cluster := startTestCluster(t, 5)
-				cluster.erasureDeadline = time.Hour // Erasure would truncate the logs.
-				cluster.restartNodes((*testNode).kill, cluster.nodes...)
-				deposed, followers := cluster.waitForLeader(), cluster.listFollowers()
-				cluster.requestCheckpoints()
-				copies, holders := cluster.copyDisks(), followers[:3]
-				cluster.putRows("given-up", givenUpCount)
-				cluster.requestCheckpoints()
-				deposed.process.Pause()
-				cluster.connectGroups(holders)
-				cluster.restoreDisks(copies, followers...)
-				cluster.recoverOn(testShardID, holders)
-				cluster.put("first", "acknowledged")
-				cluster.world.RunFor(time.Second)
-				for _, node := range holders {
-					damage(cluster, node)
-				}
-				cluster.world.RunFor(time.Second)
-				cluster.connectGroups(append(holders[:3:3], deposed))
-				former := deposed.store.shardsByID[testShardID].replica
-				require.True(t, former.IsLeader())
-				deposed.process.Resume()
-				deposed.process.Post(func() {
-					for _, node := range holders {
-						from := former.GetState().Descriptor.FindReplica(node.id).GetReplicaID()
-						former.HandleMessage(&replica.Message{Kind: replica.KindMissing, Shard: testShardID, From: from, To: former.GetID()})
-					}
-				})
-				cluster.world.RunFor(5 * time.Second)
-				cluster.connectGroups(cluster.nodes)
-				cluster.recoverShard()
-				require.Equal(t, "acknowledged", cluster.get("first"))
-			})
-		}
-	}
 }
 
 // The child's leader offers a snapshot that does not fit. The node reaches no replica of the parent, whose last copy it may hold.

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
@@ -81,26 +80,6 @@ func makeCheckpointLookup(recovered []lsm.Recovered) func(raftlog.GroupKey) uint
 		return indexesByKey
 	})
 	return func(key raftlog.GroupKey) uint64 { return getIndexes()[key] }
-}
-
-// discardAcceptedChild frees the span of a corrupt replica whose loss an operator has accepted, for a snapshot from before
-// its split. If no peer has that split, no snapshot can repair the child, and its parent cannot recover without the span.
-func (store *Store) discardAcceptedChild(child *localShard, snapshot *incomingSnapshot) {
-	if child.corruption == nil || child.keptLog != nil || child.isBusy || store.incoming[child.id] != nil ||
-		!slices.Contains(store.loss.acceptedShardIDs, child.id) || !snapshot.spec.Span.ContainsSpan(child.span) {
-		return
-	}
-	child.isBusy = true
-	store.runTask(env.TaskFlush, func() error { return store.engine.DiscardShard(child.id) }, func(err error) {
-		switch child.isBusy = false; {
-		case errors.Is(err, syscall.ENOSPC): // The next snapshot tries again.
-		case err != nil:
-			store.fail(fmt.Errorf("discard shard %d: %w", child.id, err))
-		default:
-			store.options.Logger.Error("discarded a corrupt replica whose loss is accepted, for a copy from before its split", "shard", child.id)
-			store.releaseShard(child)
-		}
-	})
 }
 
 // listUnusableLogs returns the groups of the log that continue none of machines, without those of removed replicas.

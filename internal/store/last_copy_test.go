@@ -22,7 +22,7 @@ const testManifestPath, testAcceptancePath = "/data/tables/MANIFEST", "/data/acc
 
 func (cluster *testCluster) recoverShard() {
 	cluster.world.RunFor(5 * time.Second)
-	cluster.sendPermit(cluster.makePermit(testShardID))
+	cluster.recoverOn(cluster.nodes)
 }
 
 // startSoleVoter returns a node with tables, and with one logged write in each of its last three segments.

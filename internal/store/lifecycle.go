@@ -63,7 +63,7 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 		}
 		store.startReplica(local, incarnation, campaignDelay)
 		// The split is late, a repaired parent has repeated it, or a recovery has given its keys to a newer shard.
-		if store.isRemovedFrom(machine.GetState().Descriptor, local.replicaID) || store.options.Plan.IsDiscarded(local.id, local.span.Start) {
+		if store.isRemoved(local.id, local.replicaID) || store.options.Plan.IsDiscarded(local.id, local.span.Start) {
 			store.removeShard(local)
 		}
 	}
@@ -119,12 +119,10 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 	})
 }
 
-// ObserveDescriptor removes the local replica that descriptor proves to have left its shard, and those of
-// the shards that it proves to be given up.
+// ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
-	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && descriptor.HasHistoryOf(local.getHistory()) && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && provesRemoval(descriptor, local.replicaID) {
 		store.removeDepartedShard(local, descriptor)
 	}
 }
@@ -138,22 +136,6 @@ func provesRemoval(descriptor *pb.ShardDescriptor, id identity.ReplicaID) bool {
 // alone is not enough: a rebuilt or restored manifest lacks it, and catching up does not bring it back.
 func (store *Store) isRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
 	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && provesRemoval(store.getRecordedDescriptor(shardID), id)
-}
-
-// isRemovedFrom is isRemoved for a replica whose descriptor is own. A recovery in own's lineage voids the removals that it does not continue.
-func (store *Store) isRemovedFrom(own *pb.ShardDescriptor, id identity.ReplicaID) bool {
-	if store.getRecordedDescriptor != nil && !store.getRecordedDescriptor(own.GetShardID()).HasHistoryOf(own) {
-		return store.engine.IsRemoved(own.GetShardID(), id)
-	}
-	return store.isRemoved(own.GetShardID(), id)
-}
-
-// isErasedFor is isRemoved for the receiver of message. The sender's epoch can have given up the catalog's descriptor.
-func (store *Store) isErasedFor(message *replica.Message) bool {
-	if store.getRecordedDescriptor != nil && message.Epoch != 0 && store.getRecordedDescriptor(message.Shard).GetEpoch() != message.Epoch {
-		return store.engine.IsRemoved(message.Shard, message.To)
-	}
-	return store.isRemoved(message.Shard, message.To)
 }
 
 // handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
@@ -176,23 +158,12 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	}
 }
 
-// stopUntilSnapshot stops a replica whose tables cannot be used because of cause. It discards a log that a recovery
-// has given up. That of a corrupt replica is kept, because it may hold the last copy of a write.
+// stopUntilSnapshot stops a corrupt replica. Its log is kept, because it may hold the last copy of a write.
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.stoppedDescriptor, local.peers = cause, failed.GetState().Descriptor, failed.GetState().Descriptor.Replicas
-	if errors.Is(cause, lsm.ErrCorruption) {
-		local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
-	}
-	store.stopReplica(local, func() {
-		store.recordShardLoss(local.id, func() {
-			if local.keptLog == nil {
-				failed.GetLogGroup().Remove()
-			}
-			// A crash must not join the snapshot with a log and a commit index that a recovery gave up.
-			store.log.Sync(func() { local.isBusy = false })
-		})
-	})
+	local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
+	store.stopReplica(local, func() { store.recordShardLoss(local.id, func() { local.isBusy = false }) })
 }
 
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle
@@ -228,10 +199,8 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.replica != nil && local.replicaID == message.To:
 		local.replica.HandleMessage(message)
 		return
-	case local.isBusy, local.getEpoch() > message.Epoch:
+	case local.isBusy:
 		return
-	case local.getEpoch() != 0 && local.getEpoch() != message.Epoch:
-		// The sender's lineage may lack that epoch. The descriptor of its snapshot decides.
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeDepartedShard(local, nil)
 	}
@@ -239,7 +208,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 		return
 	}
 	reply := &replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From}
-	if store.isErasedFor(message) {
+	if store.isRemoved(message.Shard, message.To) {
 		reply.Kind = replica.KindErased
 	}
 	store.host.SendMessage(reply)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -33,8 +32,6 @@ type maintenanceState struct {
 	isReclaiming, isRemovingKeptFiles                   bool
 	isDiskFull, refusesPointDeletes                     bool
 	diskUsage                                           env.DiskUsage
-	// replacements are those that each sweep requests from the shards whose lineage lacks them.
-	replacements []*pb.ShardRecovery
 	// deleteAllowanceEnd is the sum of flushed and buffered bytes up to which a node that is short of space accepts point deletes.
 	deleteAllowanceEnd int64
 	// pauseStartTime is when the applies were paused, or zero.
@@ -83,7 +80,6 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	store.measureGarbage()
 	store.startScrub(now)
 	store.requestRepairs()
-	store.requestReplacements()
 	store.removeOrphanLogs()
 	if store.hasKeptFiles() && (store.hasEveryReplica() || store.maintenance.isDiskFull && store.isEveryReplicaAdmitted()) {
 		store.removeKeptFiles()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -84,7 +85,8 @@ func (store listener) OnUnverifiedRetry(request *pb.WriteRequest, result *pb.Wri
 }
 
 func (store listener) OnDescriptorApplied(changed *replica.Replica, children []*shard.Machine) {
-	if len(children) > 0 {
+	// The split in the plan of a recovery may have no child.
+	if end := changed.GetState().Descriptor.End; len(children) > 0 || !bytes.Equal(store.shardsByID[changed.GetShardID()].span.End, end) {
 		store.startChildren(changed, children)
 		store.finishPendingSplit(store.shardsByID[changed.GetShardID()])
 	}

@@ -52,12 +52,7 @@ func (applier *planApplier) keepsReplica(key raftlog.GroupKey) bool {
 // applyPlan removes logs before their checkpoints, because a log without one would count as a loss.
 func (applier *planApplier) applyPlan() error {
 	keptGroups, orphanShardIDs := applier.discardLogs()
-	if applier.log.HasSetAsideFiles() { // Entries are read from those files only for as long as their loss is recorded.
-		for _, group := range keptGroups {
-			group.Append(nil, group.GetHardState(), 0)
-			group.Rewrite(func(_ raft.Entry, timestamp hlc.Timestamp) hlc.Timestamp { return timestamp })
-		}
-	}
+	applier.copySetAsideEntries(keptGroups)
 	if err := applier.syncLog(); err != nil {
 		return err
 	}
@@ -74,6 +69,21 @@ func (applier *planApplier) applyPlan() error {
 		return err
 	}
 	return applier.acceptLoss(orphanShardIDs)
+}
+
+// copySetAsideEntries rewrites the needed entries of the segments that are set aside, which are read only while a loss is recorded.
+func (applier *planApplier) copySetAsideEntries(groups []*raftlog.Group) {
+	pins := applier.log.GetSetAsidePins()
+	for _, group := range groups {
+		if !slices.ContainsFunc(pins, func(pin raftlog.Pin) bool { return pin.Key == group.GetKey() }) {
+			continue
+		}
+		if local, _ := applier.findReplica(group.GetKey().ShardID); local != nil {
+			group.CommitAndTruncate(local.GetCheckpointState().AppliedIndex)
+		}
+		group.Append(nil, group.GetHardState(), 0)
+		group.Rewrite(func(_ raft.Entry, timestamp hlc.Timestamp) hlc.Timestamp { return timestamp })
+	}
 }
 
 func (applier *planApplier) discardLogs() (keptGroups []*raftlog.Group, orphanShardIDs []uint64) {

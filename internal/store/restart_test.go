@@ -86,7 +86,7 @@ func TestPowerLossNeedsEveryVoterOrRecovery(t *testing.T) {
 		cluster.world.RunFor(10 * time.Second)
 		require.Nil(t, cluster.findLeader(testShardID))
 		if allowsRecovery {
-			cluster.sendPermit(cluster.makePermit(testShardID))
+			cluster.recoverOn(cluster.nodes)
 		} else {
 			cluster.startNode(cluster.nodes[4])
 		}

@@ -131,7 +131,6 @@ func TestReturnedFirstSegmentJoinsALogThatHasAdvanced(t *testing.T) {
 	}
 	cluster.startNodes()
 	cluster.recoverShard()
-	cluster.sendPermit(cluster.makePermit(childID))
 	for _, key := range []string{"a0", "a1", "a2", "undamaged"} {
 		require.Equal(t, "acknowledged", cluster.get(key), key)
 	}

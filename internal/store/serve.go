@@ -251,11 +251,3 @@ func (store *Store) TransferLeader(id identity.ShardID, node identity.NodeID) *p
 	}
 	return target.TransferLeadership(node)
 }
-
-// PermitRecovery lets the permit's shard hold one recovery election without the voters that it lists as
-// missing or as having lost data. Writes that only those voters hold are lost.
-func (store *Store) PermitRecovery(permit *pb.RecoveryPermit) {
-	if local := store.shardsByID[identity.ShardID(permit.ShardId)]; local != nil && local.replica != nil {
-		local.replica.PermitRecovery(permit)
-	}
-}

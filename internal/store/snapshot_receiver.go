@@ -17,7 +17,7 @@ import (
 )
 
 // incomingSnapshot is a checkpoint that is being received. A snapshot holds only committed state,
-// so it is accepted from any peer and in any term of the replica's history.
+// so it is accepted from any peer and in any term.
 type incomingSnapshot struct {
 	transferID, nextSequence uint64
 	sender                   identity.NodeID
@@ -114,7 +114,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 	if previous := store.incoming[id]; previous != nil {
 		isAbandoned := previous.sender == from || !store.options.Liveness.IsLive(previous.sender) ||
 			store.options.Transport.GetBootID(previous.sender) != previous.senderBoot
-		// A peer without a leader may have been of a given-up history, and have stopped since.
+		// A peer without a leader may be behind, or have stopped since.
 		isAbandoned = isAbandoned || chunk.IsFromLeader && !previous.isFromLeader
 		if previous.timeout == nil || !isAbandoned {
 			return nil, makeRefusal("a snapshot from node %d is in progress", previous.sender)
@@ -147,16 +147,10 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 // checkSnapshot returns a reply if the snapshot must not be installed.
 func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	store.ObserveDescriptor(snapshot.state.Descriptor)
-	snapshot.isFromLeader = snapshot.isFromLeader && !store.findKeptLog(snapshot).hasEntryAfterTerm(snapshot.senderTerm, snapshot)
+	snapshot.isFromLeader = snapshot.isFromLeader && !store.findKeptLog(snapshot).hasEntryAfterTerm(snapshot.senderTerm)
 	local := store.shardsByID[snapshot.spec.ShardID]
 	if snapshot.isFromLeader && (local == nil || local.replica == nil || local.replica.GetStatus().Term <= snapshot.senderTerm) {
 		store.loss.offeredShards[snapshot.spec.ShardID] = true
-	}
-	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID && !local.replica.CanInstall(snapshot.state) {
-		return makeRefusal("a recovery separates the snapshot from the replica")
-	}
-	if local != nil && local.corruption != nil && !snapshot.isFromLeader && local.hasConflictWith(snapshot.state.Descriptor) {
-		return makeRefusal("the snapshot continues another recovery than the corrupt replica, and no leader has sent it")
 	}
 	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
 	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
@@ -172,13 +166,12 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		if other.replica != nil {
 			other.replica.QueryLeader()
 		}
-		store.discardAcceptedChild(other, snapshot)
 		return makeRefusal("the span overlaps the replica of shard %d", other.id)
 	}
 	switch {
 	case store.hasFailed:
 		return makeRefusal("the node has failed")
-	case store.isRemovedFrom(snapshot.state.Descriptor, snapshot.spec.ReplicaID):
+	case store.isRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		if snapshot.isFromLeader {

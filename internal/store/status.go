@@ -28,9 +28,6 @@ type Stats struct {
 	PageCache shard.PageCacheStats
 
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
-	// GivenUpReplicas counts the replicas with entries that a recovery gave up. givenUpReports describes the first of them.
-	GivenUpReplicas uint64
-	givenUpReports  []string
 	// ScrubbedBytes estimates the table bytes whose checksums were verified in the background.
 	ScrubbedBytes uint64
 	// ResultBytes and TombstoneBytes estimate the memory of the deduplication results and of the range tombstones.

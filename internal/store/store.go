@@ -357,9 +357,7 @@ func (store *Store) findOverlap(descriptor *pb.ShardDescriptor) *localShard {
 		if !span.EndsAfter(local.span.Start) {
 			break
 		}
-		// The snapshot that is being installed is wider if a recovery has given up the replica's split.
-		snapshot := store.incoming[local.id]
-		if local.id != descriptor.GetShardID() && (local.span.Overlaps(span) || local.isBusy && snapshot != nil && snapshot.spec.Span.Overlaps(span)) {
+		if local.id != descriptor.GetShardID() && local.span.Overlaps(span) {
 			return local
 		}
 	}

@@ -638,10 +638,8 @@ type ClusterRecord struct {
 	FinishedRecoveryCount uint32 `protobuf:"varint,46,opt,name=finished_recovery_count,json=finishedRecoveryCount,proto3" json:"finished_recovery_count,omitempty"`
 	// next_node_id when the records last adopted a plan.
 	FirstSuccessorNodeId uint32 `protobuf:"varint,47,opt,name=first_successor_node_id,json=firstSuccessorNodeId,proto3" json:"first_successor_node_id,omitempty"`
-	// The directory shard's epoch when this was written.
-	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -733,13 +731,6 @@ func (x *ClusterRecord) GetFinishedRecoveryCount() uint32 {
 func (x *ClusterRecord) GetFirstSuccessorNodeId() uint32 {
 	if x != nil {
 		return x.FirstSuccessorNodeId
-	}
-	return 0
-}
-
-func (x *ClusterRecord) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
 	}
 	return 0
 }
@@ -1685,15 +1676,11 @@ type Report struct {
 	Usages  []*ShardUsage  `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
 	Erasure *ErasureReport `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The nodes that share a shard with this one.
-	PeerIds    []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	Watermarks *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Retention  *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
-	// The directory shard's epoch that record_sequence belongs to.
-	RecordEpoch uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
-	// The nodes that were not erased in the records of an earlier epoch, and that those of record_epoch lack.
-	UnregisteredNodeIds []uint32 `protobuf:"varint,41,rep,packed,name=unregistered_node_ids,json=unregisteredNodeIds,proto3" json:"unregistered_node_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	PeerIds       []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	Watermarks    *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Retention     *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1820,20 +1807,6 @@ func (x *Report) GetWatermarks() *Watermarks {
 func (x *Report) GetRetention() *RetentionFlags {
 	if x != nil {
 		return x.Retention
-	}
-	return nil
-}
-
-func (x *Report) GetRecordEpoch() uint64 {
-	if x != nil {
-		return x.RecordEpoch
-	}
-	return 0
-}
-
-func (x *Report) GetUnregisteredNodeIds() []uint32 {
-	if x != nil {
-		return x.UnregisteredNodeIds
 	}
 	return nil
 }
@@ -2118,8 +2091,6 @@ type Feed struct {
 	// Why the service cannot connect to the node's address, and whether it is trying to.
 	AddressFailure    string `protobuf:"bytes,30,opt,name=address_failure,json=addressFailure,proto3" json:"address_failure,omitempty"`
 	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
-	// The directory shard's epoch. Unless it is the report's record_epoch, the records begin with the first.
-	RecordEpoch uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
 	// The service's clock reference, or zero if it has none.
 	ClockTimestamp uint64 `protobuf:"fixed64,71,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2224,13 +2195,6 @@ func (x *Feed) GetIsCheckingAddress() bool {
 		return x.IsCheckingAddress
 	}
 	return false
-}
-
-func (x *Feed) GetRecordEpoch() uint64 {
-	if x != nil {
-		return x.RecordEpoch
-	}
-	return 0
 }
 
 func (x *Feed) GetClockTimestamp() uint64 {
@@ -2485,10 +2449,8 @@ type ServiceResponse struct {
 	// That of the write that confirmed the response. It is above those of all earlier responses.
 	Sequence uint64 `protobuf:"fixed64,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An earlier attempt has recorded the change, and whether a later change of its object has followed.
-	IsRepeated   bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	IsSuperseded bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	// With sequence or erasure_evidence: the directory shard's epoch.
-	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	IsRepeated    bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsSuperseded  bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2626,13 +2588,6 @@ func (x *ServiceResponse) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
-}
-
-func (x *ServiceResponse) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 // ShardOrder tells a shard's leader to do one of three things.
@@ -2991,7 +2946,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe0\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd0\x03\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -3004,8 +2959,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12%\n" +
 	"\x0erecovery_count\x18- \x01(\rR\rrecoveryCount\x126\n" +
 	"\x17finished_recovery_count\x18. \x01(\rR\x15finishedRecoveryCount\x125\n" +
-	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeId\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epochJ\x04\bG\x10H\"\x82\x03\n" +
+	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeIdJ\x04\b(\x10)J\x04\bG\x10H\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -3084,7 +3038,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xf0\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xa5\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3104,9 +3058,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
-	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12!\n" +
-	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\x122\n" +
-	"\x15unregistered_node_ids\x18) \x03(\rR\x13unregisteredNodeIds\"\xde\x01\n" +
+	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretentionJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
@@ -3126,7 +3078,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\x89\x04\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xec\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -3139,9 +3091,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\x12'\n" +
 	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
-	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12!\n" +
-	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\x12'\n" +
-	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestamp\"z\n" +
+	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12'\n" +
+	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b(\x10)\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xb9\x06\n" +
@@ -3165,7 +3116,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12'\n" +
 	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
-	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\x81\x06\n" +
+	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\xf1\x05\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -3182,8 +3133,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsequence\x18( \x01(\x06R\bsequence\x12\x1f\n" +
 	"\vis_repeated\x18) \x01(\bR\n" +
 	"isRepeated\x12#\n" +
-	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\"\x9e\x02\n" +
+	"\ris_superseded\x18* \x01(\bR\fisSupersededJ\x04\b2\x103\"\x9e\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +

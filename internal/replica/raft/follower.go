@@ -1,13 +1,8 @@
 package raft
 
 import (
-	"errors"
-
 	"github.com/wilvane/tidemark/internal/identity"
 )
-
-// ErrCommitConflict reports an append that contradicts a committed entry, which an operator's recovery has given up.
-var ErrCommitConflict = errors.New("the append contradicts a committed entry")
 
 // followLeader accepts the sender of an append or heartbeat of the node's term, unless this node leads. A term
 // has two leaders only after a forced recovery that accepted the loss of votes.
@@ -29,8 +24,7 @@ func (node *Node) handleAppend(message *Message) error {
 	}
 	response := Message{Type: AppendResponse, To: message.From, Term: node.state.Term}
 	switch {
-	// A leader of a later epoch may lack committed entries, so the logs are compared.
-	case message.Index < node.state.CommitIndex && identity.GetEpoch(message.Term) == identity.GetEpoch(node.getEntryTerm(node.state.CommitIndex)):
+	case message.Index < node.state.CommitIndex:
 		response.Index = node.state.CommitIndex
 	case !node.hasEntry(message.Index, message.LogTerm):
 		response.Index, response.IsRejected = message.Index, true
@@ -45,8 +39,6 @@ func (node *Node) handleAppend(message *Message) error {
 		}
 		if len(entries) == 0 {
 			node.state.CommitIndex = commitIndex
-		} else if entries[0].Index <= node.state.CommitIndex {
-			return ErrCommitConflict
 		} else if err := node.appendEntries(entries, commitIndex); err != nil {
 			return err
 		}

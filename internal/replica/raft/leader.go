@@ -6,14 +6,10 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// becomeLeader leaves the first entry of an epoch's first term to the host, which must propose it at once. An empty
-// entry could win a later election by its term, without the entry that records the epoch.
 func (node *Node) becomeLeader() {
 	node.changeRole(Leader, node.state.Term)
 	node.leader, node.termStartIndex = node.id, node.lastIndex+1
-	if node.state.Term != identity.GetEpoch(node.state.Term).GetFirstNumber() {
-		node.Propose(nil)
-	}
+	node.Propose(nil)
 }
 
 // Propose appends an entry with data, which Host.Append must accept, to the log of a leader that is not

@@ -113,7 +113,7 @@ func (node *Node) PrefetchState() {
 	prefetch.LoadSlice(node.unsynced[:min(cap(node.unsynced), 2)])
 }
 
-// Step handles a peer's message. It fails only with ErrCommitConflict or if Host.Append does, which drops the message's entries.
+// Step handles a peer's message. It fails only if Host.Append does, which drops the message's entries.
 func (node *Node) Step(message *Message) (err error) {
 	var sender *Progress
 	if message.Type.isResponse() {

@@ -24,8 +24,6 @@ type ProposeRejoin struct {
 
 // ProposeRejoinOfAll makes the leader log a Rejoin of all replicas directly after View.LastEntry.
 type ProposeRejoinOfAll struct {
-	// Epoch is the one that the Rejoin begins, or zero.
-	Epoch identity.Epoch
 	// Timestamp is not from the clock, which may not have been compared with its peers' yet.
 	Timestamp hlc.Timestamp
 }

@@ -104,9 +104,7 @@ func (machine *Machine) handleAdmission(view *View, message Admission) (actions 
 
 // finishAdmission makes the replica Current if it has applied the index of its admission.
 func (machine *Machine) finishAdmission(view *View) []Action {
-	// An entry of an earlier epoch at that index is one that a recovery has given up.
-	if admission := machine.admission; admission.index == 0 || view.AppliedIndex < admission.index ||
-		identity.GetEpoch(view.AppliedTerm) < identity.GetEpoch(admission.term) {
+	if admission := machine.admission; admission.index == 0 || view.AppliedIndex < admission.index {
 		return nil
 	}
 	// A Current learner becomes a voter, which a power loss must not leave counted as having lost data.

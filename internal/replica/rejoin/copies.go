@@ -34,7 +34,7 @@ func (machine *Machine) IsSupersededBy(rejoin Rejoin, appliedRejoinTimestamp hlc
 	return machine.admission.index != 0 && rejoin.Timestamp > machine.admission.timestamp
 }
 
-// Restart begins an Unproven incarnation, which ends every request and permit.
+// Restart begins an Unproven incarnation, which ends every request.
 func (machine *Machine) Restart(incarnation Incarnation, appliedRejoinTimestamp hlc.Timestamp) {
 	record := Record{RejoinTimestamp: machine.GetRecord(appliedRejoinTimestamp).RejoinTimestamp}
 	*machine = Machine{id: machine.id, incarnation: incarnation, record: record}

@@ -17,11 +17,6 @@ type campaign struct {
 	isWon bool
 }
 
-// MayGiveUpEntries reports whether an election among participants relies on an operator's permit.
-func MayGiveUpEntries(participants []Participant) bool {
-	return slices.ContainsFunc(participants, func(voter Participant) bool { return voter.Incarnation == 0 || voter.IsLossAccepted })
-}
-
 func comparePositions(left, right Position) int {
 	return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
 }
@@ -36,7 +31,7 @@ func (machine *Machine) MakeVoteRequest(voter identity.ReplicaID, term uint64, l
 }
 
 // joinRecoveryElection makes the replica Unproven until it applies the winner's Rejoin. That keeps it from
-// completing an older election that holds a lost vote. The new incarnation ends every other request and permit.
+// completing an older election that holds a lost vote. The new incarnation ends every other request.
 func (machine *Machine) joinRecoveryElection(view *View, incarnation Incarnation) {
 	machine.Restart(incarnation, view.AppliedRejoinTimestamp)
 }
@@ -49,9 +44,6 @@ func (machine *Machine) handleNomination(view *View, nomination Nomination) []Ac
 	}
 	machine.joinRecoveryElection(view, nomination.NextIncarnation)
 	machine.campaign = campaign{term: nomination.HighestTerm + 1, participants: nomination.Participants}
-	if MayGiveUpEntries(machine.campaign.participants) {
-		machine.campaign.term = max(machine.campaign.term, nomination.RecoveryTerm)
-	}
 	return []Action{StartCampaign{machine.campaign.term}}
 }
 
@@ -106,9 +98,6 @@ func (machine *Machine) handleLeadershipStart(view *View) []Action {
 			applicant{id: vote.From, incarnation: vote.Voter, timestamp: timestamp, index: index, hasVoted: true, isWaiting: true})
 	}
 	proposal := ProposeRejoinOfAll{Timestamp: timestamp}
-	if MayGiveUpEntries(machine.campaign.participants) {
-		proposal.Epoch = identity.GetEpoch(view.Term)
-	}
 	machine.campaign, machine.admission = campaign{}, admission{term: view.Term, index: index, timestamp: timestamp}
 	return append([]Action{proposal}, machine.admitApplicants(view)...)
 }

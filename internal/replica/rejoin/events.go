@@ -63,15 +63,9 @@ type LogAdvanced struct{}
 // Participant is a voter's part in a recovery election.
 type Participant struct {
 	ID identity.ReplicaID
-	// Incarnation is zero if the election proceeds without the voter.
+	// Incarnation is zero if a recovery has excluded the voter.
 	Incarnation Incarnation
-	// IsLossAccepted is true if an operator has accepted that the voter has lost data.
-	IsLossAccepted bool
 }
-
-// Permit is an operator's consent to one recovery election among exactly these participants. A vote in
-// that election ends the voter's incarnation, and thereby the permit.
-type Permit struct{ Participants []Participant }
 
 // Nomination asks the receiver to start a recovery election.
 type Nomination struct {
@@ -80,8 +74,6 @@ type Nomination struct {
 	Participants []Participant
 	// NextIncarnation is drawn by the receiver's host.
 	NextIncarnation Incarnation
-	// RecoveryTerm is the first term of a new epoch, which the receiver's host chooses.
-	RecoveryTerm uint64
 }
 
 // VoteRequest accompanies Raft's vote request.
@@ -118,7 +110,6 @@ func (Probe) isEvent()             {}
 func (ProbeReply) isEvent()        {}
 func (Admission) isEvent()         {}
 func (LogAdvanced) isEvent()       {}
-func (Permit) isEvent()            {}
 func (Nomination) isEvent()        {}
 func (VoteRequest) isEvent()       {}
 func (Vote) isEvent()              {}

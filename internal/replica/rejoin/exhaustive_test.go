@@ -133,12 +133,12 @@ var smallBounds = map[string]bounds{
 		budget: budget{campaigns: 1, rejoins: 1, rollbacks: 1}},
 	"membership-recovery": {voterCount: 3, maxTerm: 2, hasLearner: true, hasOnlyRecoveries: true, dropsStaleMessages: true,
 		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, rollbacks: 1}},
-	"known-losses": {voterCount: 3, maxTerm: 2, damagesMajority: true, permitsEveryRound: true,
+	"known-losses": {voterCount: 3, maxTerm: 2, damagesMajority: true, excludesSilentVoters: true,
 		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 1, powerLosses: 1, corruptions: 2}},
 	"two-voters": {voterCount: 2, maxTerm: 3,
 		budget: budget{campaigns: 2, nominations: 2, writes: 1, rejoins: 1, restarts: 3}},
-	"permit": {voterCount: 3, maxTerm: 2, hasOnlyRecoveries: true,
-		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
+	"excluded-voter": {voterCount: 3, hasExcludedVoter: true, maxTerm: 2, hasOnlyRecoveries: true,
+		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 1, powerLosses: 1, rollbacks: 1}},
 }
 
 var largeBounds = map[string]bounds{
@@ -160,12 +160,12 @@ var largeBounds = map[string]bounds{
 		budget: budget{campaigns: 1, nominations: 1, rejoins: 1, powerLosses: 1, rollbacks: 1}},
 	"membership-witness": {voterCount: 3, maxTerm: 2, hasLearner: true, dropsStaleMessages: true,
 		budget: budget{campaigns: 1, rejoins: 1, directoryMoves: 1}},
-	"membership-permit": {voterCount: 3, maxTerm: 2, hasLearner: true, hasOnlyRecoveries: true, dropsStaleMessages: true,
-		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
-	"membership-losses": {voterCount: 3, maxTerm: 2, hasLearner: true, damagesMajority: true, permitsEveryRound: true,
+	"membership-excluded-voter": {voterCount: 3, hasExcludedVoter: true, maxTerm: 2, hasLearner: true, hasOnlyRecoveries: true, dropsStaleMessages: true,
+		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, rollbacks: 1}},
+	"membership-losses": {voterCount: 3, maxTerm: 2, hasLearner: true, damagesMajority: true, excludesSilentVoters: true,
 		dropsStaleMessages: true, budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, corruptions: 2}},
-	"permit": {voterCount: 3, maxTerm: 3, dropsStaleMessages: true,
-		budget: budget{campaigns: 2, nominations: 2, writes: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
+	"excluded-voter": {voterCount: 3, hasExcludedVoter: true, maxTerm: 3, dropsStaleMessages: true,
+		budget: budget{campaigns: 2, nominations: 2, writes: 1, powerLosses: 1, rollbacks: 1}},
 }
 
 func TestNoReachableStateViolatesAnInvariant(t *testing.T) {
@@ -198,7 +198,6 @@ func TestRemovingARuleLosesAWrite(t *testing.T) {
 		"skipped keys are used once":          {"split-crash", skippedKeysAreUsedOnce},
 		"only logged splits prove children":   {"split-crash", onlyLoggedSplitsProveChildren},
 		"a joint end needs its commit":        {"early-voters", jointEndNeedsCommit},
-		"permits name their voters":           {"permit", permitsNameVoters},
 		"admissions name their receiver":      {"partial-appends", admissionsNameReceiver},
 		"admissions follow the commit":        {"partial-appends", admissionsFollowCommit},
 		"recovery needs every voter":          {"recovery", recoveryNeedsEveryVoter},

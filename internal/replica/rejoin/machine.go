@@ -76,7 +76,6 @@ type View struct {
 	Term                      uint64
 	LastEntry                 Position
 	CommitIndex, AppliedIndex uint64
-	AppliedTerm               uint64
 	// HighestTimestamp is the highest timestamp in the log.
 	HighestTimestamp hlc.Timestamp
 	LoggedRejoins    Rejoins
@@ -109,7 +108,6 @@ type Machine struct {
 	// These are zero while the replica is Current.
 	admission admission
 	statuses  []Status
-	permit    []Participant
 	campaign  campaign
 	// leaderRejoin is this replica's latest Rejoin as of the last reply of a leader.
 	leaderRejoin hlc.Timestamp
@@ -155,9 +153,6 @@ func (machine *Machine) Step(view *View, event Event) []Action {
 		return machine.handleAdmission(view, event)
 	case LogAdvanced:
 		return append(machine.admitApplicants(view), machine.finishAdmission(view)...)
-	case Permit:
-		machine.handlePermit(event)
-		return nil
 	case Nomination:
 		return machine.handleNomination(view, event)
 	case VoteRequest:

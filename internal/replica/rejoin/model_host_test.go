@@ -20,7 +20,6 @@ const (
 	requestsNameVoters
 	admissionsNameReceiver
 	admissionsFollowCommit
-	permitsNameVoters
 	recoveryNeedsEveryVoter
 	recoveryChecksLosses
 	rejoinsSupersedeDisks
@@ -75,6 +74,7 @@ func (host host) makeView() View {
 		HighestTimestamp: host.last.getOwnTimestamp(), LoggedRejoins: host.last,
 		AppliedRejoinTimestamp: host.applied.GetTimestamp(host.machine.id),
 		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses),
+		Excluded:               host.listExcludedVoters(),
 		IsPreferred:            func(left, _ identity.ReplicaID) bool { return left == preferredID },
 	}
 	if host.isLeader {
@@ -345,10 +345,6 @@ func (host host) finishProbeRound(peers replicaSet) {
 			host.stepMachine(machine.Step(&view, probe)[0].(Send).Message)
 		}
 	}
-	if model.permitsEveryRound || model.lacksRule(recoveryNeedsEveryVoter) {
-		host.permitRound()
-		defer func() { host.machine.permit = nil }()
-	}
 	send := host.stepMachine(ProbeTimer{})
 	nomination, isNomination := send.Message.(Nomination)
 	if remaining := &host.state.remaining; isNomination && nomination.HighestTerm < model.maxTerm &&
@@ -364,19 +360,15 @@ func (host host) finishProbeRound(peers replicaSet) {
 	}
 }
 
-// permitRound excludes the replicas that have not replied in this round, and accepts no loss.
-func (host host) permitRound() {
-	var participants []Participant
+// listExcludedVoters returns View.Excluded.
+func (host host) listExcludedVoters() (ids []identity.ReplicaID) {
+	excludesSilentVoters := host.model.excludesSilentVoters || host.model.lacksRule(recoveryNeedsEveryVoter)
 	for _, member := range host.applied.descriptor.Replicas {
-		participant := Participant{ID: member.GetReplicaID()}
-		if participant.ID == host.machine.id {
-			participant.Incarnation = host.machine.incarnation
-		} else if status := findStatus(host.machine.statuses, participant.ID); status != nil {
-			participant.Incarnation = status.Incarnation
+		if id := member.GetReplicaID(); excludesSilentVoters || host.model.hasExcludedVoter && getIndex(id) == excludedIndex {
+			ids = append(ids, id)
 		}
-		participants = append(participants, participant)
 	}
-	host.stepMachine(Permit{participants})
+	return ids
 }
 
 // restartOn starts a new incarnation on contents.

@@ -116,7 +116,7 @@ type leadership struct {
 // message is in the network from when it is sent, and can arrive at any later time, repeatedly or never.
 type message struct {
 	to int
-	// event is nil for a nomination and for a permit, whose term is zero.
+	// event is nil for a nomination.
 	event        Event
 	term         uint64
 	participants [maxReplicaCount]Participant
@@ -147,7 +147,7 @@ type modelState struct {
 }
 
 // machineFieldCount is the number of Machine's fields that computeFingerprint knows.
-const machineFieldCount = 12
+const machineFieldCount = 11
 
 var hashSeed = maphash.MakeSeed()
 
@@ -176,7 +176,7 @@ func (state *modelState) computeFingerprint(replicaCount int) uint64 {
 		}
 		hash = mixValues(hash, scalars{machine.incarnation, machine.record, machine.admission,
 			machine.witnessGeneration, machine.campaign.term, machine.isCurrent, machine.campaign.isWon, machine.hasLeaderReply, machine.leaderRejoin})
-		hash = mixValues(mixValues(hash, machine.permit...), machine.campaign.participants...)
+		hash = mixValues(hash, machine.campaign.participants...)
 		hash = mixSet(mixSet(mixSet(hash, machine.statuses), machine.campaign.votes), machine.applicants)
 	}
 	return hash
@@ -222,6 +222,9 @@ func newModel(limits bounds, removedRules rule) (*model, modelState) {
 	}
 
 	state := modelState{committed: root, committers: descriptor, remaining: limits.budget, symmetricReplicas: 1<<limits.voterCount - 2}
+	if limits.hasExcludedVoter {
+		state.symmetricReplicas = 0
+	}
 	if limits.hasFixedRoles {
 		state.symmetricReplicas &^= 1<<1 | 1<<2
 	}
@@ -305,9 +308,7 @@ func (model *model) dropStaleMessages(state *modelState) {
 		case ProbeReply:
 			named = event.Receiver
 		case nil:
-			if pending.to != operatorIndex {
-				named = findParticipant(pending.participants[:], makeID(pending.to)).Incarnation
-			}
+			named = findParticipant(pending.participants[:], makeID(pending.to)).Incarnation
 		}
 		return named != 0 && named != state.machines[pending.to].incarnation
 	}

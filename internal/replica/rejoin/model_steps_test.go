@@ -21,7 +21,7 @@ type budget struct {
 	restarts, powerLosses uint8
 	// rollbacks are unnoticed, and corruptions recorded. splitLosses are corruptions that also lose the split.
 	rollbacks, corruptions, splitLosses uint8
-	directoryMoves, permits             uint8
+	directoryMoves                      uint8
 	// copies is at most 1. A process is paused while a copy of its disk starts, and switches is how often the other takes over.
 	copies, switches uint8
 }
@@ -30,7 +30,7 @@ func (counts budget) isWithin(limit budget) bool {
 	return counts.campaigns <= limit.campaigns && counts.nominations <= limit.nominations && counts.writes <= limit.writes &&
 		counts.rejoins <= limit.rejoins && counts.lateReplies <= limit.lateReplies && counts.restarts <= limit.restarts &&
 		counts.powerLosses <= limit.powerLosses && counts.rollbacks <= limit.rollbacks && counts.corruptions <= limit.corruptions &&
-		counts.splitLosses <= limit.splitLosses && counts.directoryMoves <= limit.directoryMoves && counts.permits <= limit.permits &&
+		counts.splitLosses <= limit.splitLosses && counts.directoryMoves <= limit.directoryMoves &&
 		counts.copies <= limit.copies && counts.switches <= limit.switches
 }
 
@@ -64,8 +64,10 @@ type bounds struct {
 	dropsStaleMessages bool
 	// damagesMajority lifts the fault model's limit on the unrepaired disks.
 	damagesMajority bool
-	// permitsEveryRound lets a recovery election proceed without the voters that have not replied.
-	permitsEveryRound bool
+	// excludesSilentVoters lets a recovery election proceed without the voters that have not replied.
+	excludesSilentVoters bool
+	// hasExcludedVoter leaves the voter at excludedIndex in a predecessor, so that it takes no step.
+	hasExcludedVoter bool
 }
 
 // stepVisitor explores the state after one replica performs a step. description may format operand.
@@ -80,6 +82,9 @@ func formatStep(index int, description string, operand int) string {
 
 // visitSteps visits every step that self can take. A stopped or partitioned replica is one that takes none.
 func visitSteps(self host, visit stepVisitor) {
+	if self.model.hasExcludedVoter && self.index == excludedIndex {
+		return
+	}
 	if self.model.hasSplitCrashes && self.index == self.model.voterCount-1 {
 		visitSplitCrashSteps(self, visit)
 	}
@@ -251,15 +256,14 @@ func visitProbeSteps(self host, visit stepVisitor) {
 	}
 	for peers := range runningPeers + 1 {
 		present := peers | 1<<self.index
-		if peers&^runningPeers == 0 && (len(self.machine.statuses) > 0 || self.getVoters().HasQuorum(present.hasID)) {
+		hasExcludedPeer := self.model.hasExcludedVoter && peers>>excludedIndex&1 != 0
+		if peers&^runningPeers == 0 && !hasExcludedPeer && (len(self.machine.statuses) > 0 || self.getVoters().HasQuorum(present.hasID)) {
 			visitProbeRounds(self, peers, visit)
-			visitOperatorStep(self, present, visit)
 		}
 	}
 }
 
-// operatorIndex is the receiver of a permit in the network. Any replica may receive it before a round.
-const operatorIndex = -1
+const excludedIndex = 1
 
 func visitProbeRounds(self host, peers replicaSet, visit stepVisitor) {
 	// The order of the replicas matters only to a round that nominates one.
@@ -271,47 +275,7 @@ func visitProbeRounds(self host, peers replicaSet, visit stepVisitor) {
 			hasNominated = hasNominated || next.state.remaining.nominations < self.state.remaining.nominations
 		}
 		visit("ends a round of probes with replies from the set %b", int(peers), finishRound)
-		for _, index := range self.state.network {
-			if permit := &self.model.messages[index]; permit.to == operatorIndex {
-				visit("receives the permit, and replies from the set %b", int(peers), func(next host) {
-					participants := permit.listParticipants()
-					for offset, listed := range participants {
-						if listed.Incarnation != 0 && next.model.lacksRule(permitsNameVoters) {
-							participants[offset].Incarnation = next.state.getIncarnation(getIndex(listed.ID), 0)
-						}
-					}
-					next.stepMachine(Permit{participants})
-					finishRound(next)
-				})
-			}
-		}
 	}
-}
-
-// visitOperatorStep issues a permit if the runbook allows it now: no present replica has a damaged disk.
-func visitOperatorStep(self host, present replicaSet, visit stepVisitor) {
-	if self.state.remaining.permits == 0 {
-		return
-	}
-	reports := map[identity.NodeID]*pb.ReplicaStatus{}
-	for index := range self.model.replicaCount {
-		peer := self.model.getHost(self.state, index)
-		if present>>index&1 == 0 {
-			continue
-		}
-		if peer.isDamaged {
-			return
-		}
-		reports[peer.machine.id.GetNode()] = &pb.ReplicaStatus{
-			Route: &pb.Route{Shard: peer.applied.descriptor}, Incarnation: uint64(peer.machine.incarnation),
-		}
-	}
-	visit("is in the set %b that the operator is shown", int(present), func(next host) {
-		next.state.remaining.permits--
-		sent := message{to: operatorIndex}
-		copy(sent.participants[:], DecodeParticipants(MakePermit(0, reports)))
-		next.model.sendMessage(next.state, sent)
-	})
 }
 
 func visitRestartSteps(self host, visit stepVisitor) {

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"encoding/binary"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -19,61 +20,35 @@ func findParticipant(participants []Participant, id identity.ReplicaID) *Partici
 
 // canRecover reports whether the replicas in present may decide a recovery election. They must be a quorum,
 // and include every voter that participants does not exclude. Those that know of no loss must be a quorum
-// too, so that one of them took part in each commit, unless an operator has accepted every loss.
+// too, so that one of them took part in each commit.
 func canRecover(voters *pb.ShardDescriptor, participants []Participant, present []Status) bool {
-	isEveryLossAccepted := true
 	for _, member := range voters.Replicas {
 		participant, status := findParticipant(participants, member.GetReplicaID()), findStatus(present, member.GetReplicaID())
-		switch {
-		case !member.IsVoter():
-		case participant == nil, status == nil && participant.Incarnation != 0:
+		if member.IsVoter() && (participant == nil || status == nil && participant.Incarnation != 0) {
 			return false
-		case status != nil && status.HasLostData && !participant.IsLossAccepted:
-			isEveryLossAccepted = false
 		}
 	}
 	return voters.HasQuorum(func(id identity.ReplicaID) bool {
 		status := findStatus(present, id)
-		return status != nil && (isEveryLossAccepted || !status.HasLostData)
+		return status != nil && !status.HasLostData
 	})
 }
 
-func (machine *Machine) handlePermit(permit Permit) {
-	self := findParticipant(permit.Participants, machine.id)
-	if !machine.isCurrent && self != nil && self.Incarnation == machine.incarnation {
-		machine.permit = permit.Participants
-	}
+// EncodeParticipants returns the payload of a nomination.
+func EncodeParticipants(participants []Participant) []byte {
+	payload, _ := binary.Append(nil, binary.LittleEndian, participants) // Their size is fixed.
+	return payload
 }
 
-// isPermitted reports whether every voter is excluded by the permit, or has replied with the listed incarnation.
-// The latter must be a quorum by themselves: the operator has not checked the disk of a voter that returns.
-func (machine *Machine) isPermitted(view *View, statuses []Status) bool {
-	voters := view.Voters
-	isAsListed := func(id identity.ReplicaID) bool {
-		listed, status := findParticipant(machine.permit, id), findStatus(statuses, id)
-		return listed != nil && status != nil && status.Incarnation == listed.Incarnation
-	}
-	// A replica that joined after all of these voters may be a voter with commits that they lack. It must reply, and they
-	// first catch up with a later configuration that it has applied, or whose successor it has logged.
-	isAhead := func(status Status) bool {
-		return status.Generation > view.Generation || !isVoter(voters, status.ID) && isVoter(status.LoggedDescriptor, status.ID) &&
-			status.LoggedDescriptor.Generation > view.Generation+1
-	}
-	if slices.ContainsFunc(statuses, isAhead) || slices.ContainsFunc(machine.permit, func(listed Participant) bool {
-		hasLeft := listed.ID.GetSequence() < voters.NextReplicaSequence && voters.FindReplica(listed.ID.GetNode()).GetReplicaID() != listed.ID
-		return listed.Incarnation != 0 && !hasLeft && !isAsListed(listed.ID) &&
-			!slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool { return member.IsVoter() && member.GetReplicaID() >= listed.ID })
-	}) {
-		return false
-	}
-	return voters.HasQuorum(isAsListed) && !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
-		listed := findParticipant(machine.permit, member.GetReplicaID())
-		return member.IsVoter() && (listed == nil || listed.Incarnation != 0 && !isAsListed(listed.ID))
-	})
+// DecodeParticipants is the inverse of EncodeParticipants.
+func DecodeParticipants(payload []byte) ([]Participant, error) {
+	participantBytes := binary.Size(Participant{})
+	participants := make([]Participant, (len(payload)+participantBytes-1)/participantBytes)
+	_, err := binary.Decode(payload, binary.LittleEndian, participants)
+	return participants, err
 }
 
 // nominateCandidate asks the voter with the most recent log to start a recovery election among statuses.
-// A voter that the permit excludes takes part if it has returned.
 func (machine *Machine) nominateCandidate(view *View, statuses []Status) []Action {
 	var nomination Nomination
 	for _, status := range statuses {
@@ -83,15 +58,13 @@ func (machine *Machine) nominateCandidate(view *View, statuses []Status) []Actio
 		nomination.HighestTerm = max(nomination.HighestTerm, status.Term)
 	}
 	var best *Status
-	isPermitted := machine.isPermitted(view, statuses)
 	for _, member := range view.Voters.Replicas {
 		participant, status := Participant{ID: member.GetReplicaID()}, findStatus(statuses, member.GetReplicaID())
-		if !member.IsVoter() || status == nil && !isPermitted && !slices.Contains(view.Excluded, participant.ID) {
+		if !member.IsVoter() || status == nil && !slices.Contains(view.Excluded, participant.ID) {
 			continue
 		}
 		if status != nil {
 			participant.Incarnation = status.Incarnation
-			participant.IsLossAccepted = isPermitted && findParticipant(machine.permit, status.ID).IsLossAccepted
 			if best == nil || isBetterCandidate(view, status, best) {
 				best = status
 			}

@@ -93,7 +93,7 @@ func (machine *Machine) evaluateStatuses(view *View) (actions []Action) {
 		actions = append(actions, ReportSuperseded{})
 	}
 	switch generation, hasQuorum := findIntactQuorum(view, statuses); {
-	case !hasQuorum && isSelfIntact && len(machine.permit) == 0 &&
+	case !hasQuorum && isSelfIntact &&
 		!view.LoggedDescriptor.HasQuorum(func(id identity.ReplicaID) bool { return findStatus(statuses, id) != nil }):
 		// The replica replays a growth. An election would end its intact state, and leave a leader without a quorum.
 	case !hasQuorum:

@@ -112,7 +112,7 @@ func (options scriptOptions) getDescriptor() *pb.ShardDescriptor {
 
 func parseParticipants(text string) (participants []Participant) {
 	for word := range strings.SplitSeq(text, ",") {
-		participants = append(participants, Participant{parseID(word), Incarnation(word[1] - '0'), strings.HasSuffix(word, "!")})
+		participants = append(participants, Participant{parseID(word), Incarnation(word[1] - '0')})
 	}
 	return participants
 }
@@ -122,13 +122,16 @@ func (script *script) makeView() *View {
 	view := &View{
 		Voters: options.getDescriptor(), LoggedDescriptor: options.getDescriptor(), Generation: options.getNumber("generation"),
 		Term: options.getNumber("term"), LastEntry: options.getPosition(), HighestTimestamp: hlc.Timestamp(options.getNumber("index")),
-		CommitIndex: options.getNumber("commit"), AppliedIndex: options.getNumber("applied"), AppliedTerm: options.getNumber("appliedterm"),
+		CommitIndex: options.getNumber("commit"), AppliedIndex: options.getNumber("applied"), IsBehindRecovery: options.isSet("behind"),
 		LoggedRejoins: options, AppliedRejoinTimestamp: options.GetTimestamp(makeID(0)), HasLostData: options.isSet("lost"),
 		IsPreferred: func(left, right identity.ReplicaID) bool { return left < right },
 	}
 	if roles := options.values["logged"]; roles != "" {
 		view.LoggedDescriptor = scriptOptions{script.t, map[string]string{"roles": roles}}.getDescriptor()
 		view.LoggedDescriptor.Generation = view.Generation + 1
+	}
+	if name := options.values["excluded"]; name != "" {
+		view.Excluded = []identity.ReplicaID{parseID(name)}
 	}
 	if name := options.values["leader"]; name != "" {
 		view.Leader = parseID(name)
@@ -197,10 +200,8 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 	case "admission":
 		return Admission{from, options.getIncarnation("receiver"), term, options.getNumber("index"), options.isSet("lost"),
 			hlc.Timestamp(options.getNumber("timestamp"))}
-	case "permit":
-		return Permit{parseParticipants(options.values["for"])}
 	case "nomination":
-		return Nomination{term, parseParticipants(options.values["for"]), next, options.getNumber("recovery")}
+		return Nomination{term, parseParticipants(options.values["for"]), next}
 	case "request":
 		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")),
 			term, options.getPosition(), next}
@@ -219,10 +220,7 @@ func formatAction(action Action) string {
 	case ProposeRejoin:
 		return fmt.Sprintf("ProposeRejoin %s %t", formatID(action.Peer), action.Supersedes)
 	case ProposeRejoinOfAll:
-		if action.Epoch == 0 {
-			return "ProposeRejoinOfAll"
-		}
-		return fmt.Sprint("ProposeRejoinOfAll ", action.Epoch)
+		return "ProposeRejoinOfAll"
 	case AnswerVoteRequest:
 		return fmt.Sprintf("vote candidate=%d voter=%d", action.Vote.Candidate, action.Vote.Voter)
 	case CountVotes:
@@ -244,7 +242,7 @@ func formatMessage(send Send) string {
 	case Nomination:
 		var words []string
 		for _, listed := range sent.Participants {
-			words = append(words, fmt.Sprint(formatID(listed.ID), listed.Incarnation, map[bool]string{true: "!"}[listed.IsLossAccepted]))
+			words = append(words, fmt.Sprint(formatID(listed.ID), listed.Incarnation))
 		}
 		return fmt.Sprintf("nomination to=%s term=%d for=%s", formatID(send.To), sent.HighestTerm, strings.Join(words, ","))
 	}

@@ -1,0 +1,304 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
+	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+)
+
+const recoveryRisk = `RISK: recovery can lose acknowledged writes and undo acknowledged purges.
+It restarts the nodes that answer as a successor, with a new cluster ID. No other disk can ever join that.
+It loses nothing only if none of them had its disk restored from a backup or snapshot, or otherwise lost
+synced data. A reboot or power loss is safe.
+If a missing node can return, start it instead: the shards then recover by themselves, without risk.`
+
+const dataLossRisk = `RISK: nodes %v are known to have lost data.
+The writes and purges that only they and the missing nodes had logged are lost for good:
+rows can disappear, and purged rows can return.
+If a file of theirs was only absent, put it back first: the recovery discards what depends on it.`
+
+const finishStatement = `By finishing the recovery, you state that:
+  1. Every disk that is not in cluster %d, with its copies, is wiped or destroyed. Purges can then be reported as erased.
+  2. Each named purge that may have begun before the recovery was rerun with its first cutoff, or will never be rerun.
+     An unknown name then takes a new cutoff.`
+
+const (
+	// nodeStartTimeout bounds the whole command's wait for nodes that read their files.
+	nodeStartTimeout     = 30 * time.Minute
+	recoveryPollInterval = 100 * time.Millisecond
+	// recoveryAttemptCount covers the calls that break while a node restarts.
+	recoveryAttemptCount = 4
+)
+
+func newRecoverCommand(app *app) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Continue as a new cluster, without the nodes that are missing or the data that is lost",
+		Long: recoveryRisk + "\n\nUse it when 'tidemark status' says that a shard needs it. It cannot replace a lost majority.\n" +
+			"It calls each node at its advertised address. If it is interrupted, run it again.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.recoverCluster(command.Context(), isConfirmed)
+		},
+	}
+	finish := &cobra.Command{
+		Use: "finish", Short: "State that the disks which a recovery left behind are wiped, and its interrupted purges settled", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.finishRecovery(command.Context(), isConfirmed)
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "accept the risk without being asked")
+	finish.Flags().BoolVar(&isConfirmed, "yes", false, "make the statement without being asked")
+	command.AddCommand(finish, &cobra.Command{
+		Use: "cancel", Short: "Let the nodes that an interrupted recovery has frozen run again", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return app.cancelRecovery(command.Context()) },
+	})
+	return command
+}
+
+// runOperator calls use with an operator for the cluster at --endpoints. A node that refuses a call ends the run, because it is not missing.
+func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) error) error {
+	tlsConfig, err := app.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	callNode := func(address string, request *recovery.Request) (*recovery.Report, error) {
+		channel, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy())
+		if err != nil {
+			return nil, err
+		}
+		defer channel.Close()
+		ctx, cancel := app.newRequestContext(ctx)
+		defer cancel()
+		return recoverypb.NewRecoveryClient(channel).Step(ctx, request, grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
+	}
+	callWithRetries := func(address string, request *recovery.Request) *recovery.Report {
+		for range recoveryAttemptCount {
+			switch report, err := callNode(address, request); status.Code(err) {
+			case codes.OK, codes.DeadlineExceeded:
+				return report
+			case codes.Unavailable:
+				time.Sleep(recoveryPollInterval)
+			default:
+				fail(fmt.Errorf("%s: %w", address, err))
+				return nil
+			}
+		}
+		return nil
+	}
+	deadline := time.Now().Add(nodeStartTimeout)
+	err = use(&recovery.Operator{
+		Endpoints: app.endpoints,
+		SendRequest: func(addresses []string, request *recovery.Request) []*recovery.Report {
+			reports := make([]*recovery.Report, len(addresses))
+			var calls sync.WaitGroup
+			for index, address := range addresses {
+				calls.Go(func() { reports[index] = callWithRetries(address, request) })
+			}
+			calls.Wait()
+			return reports
+		},
+		WaitForRetry: func() error {
+			time.Sleep(recoveryPollInterval)
+			if time.Now().After(deadline) {
+				return context.DeadlineExceeded
+			}
+			return nil
+		},
+	})
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return exitError{err, exitUnavailable}
+	}
+	return nil
+}
+
+// surveyCluster makes the command's later calls go to the cluster that it finds.
+func (app *app) surveyCluster(ctx context.Context) (survey *recovery.Survey, _ error) {
+	err := app.runOperator(ctx, func(operator *recovery.Operator) (err error) {
+		if survey, err = operator.SurveyCluster(); err != nil {
+			return err
+		}
+		app.clusterID.Store(survey.Reports[0].GetClusterID())
+		return survey.Refusal
+	})
+	return survey, err
+}
+
+func (app *app) recoverCluster(ctx context.Context, isConfirmed bool) error {
+	survey, err := app.surveyCluster(ctx)
+	if err != nil {
+		return err
+	}
+	var cluster *pb.ClusterStatus
+	if !survey.IsFrozen() {
+		if cluster, err = app.getSurveyedStatus(ctx, survey, survey.HasResumed); err != nil {
+			return err
+		}
+	}
+	switch {
+	case survey.IsFrozen() || !survey.HasResumed && needsRecovery(cluster, survey.Preview):
+		if cluster, err = app.foundSuccessor(ctx, survey, isConfirmed); err != nil {
+			return err
+		}
+	case survey.HasResumed:
+		app.printProgress("Completed the interrupted recovery that founded cluster %d.", cluster.ClusterId)
+	default:
+		app.printProgress("No shard waits for recovery, so nothing was changed.")
+	}
+	if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
+		return err
+	}
+	return checkRecovered(cluster)
+}
+
+// needsRecovery also holds for a shard that has a quorum only in the configuration that its logs lead to.
+func needsRecovery(cluster *pb.ClusterStatus, preview *recovery.Plan) bool {
+	isMember := func(id identity.ReplicaID) bool { return preview.FindMember(id.GetNode()) != nil }
+	return slices.ContainsFunc(append([]*pb.ShardStatus{cluster.Directory}, cluster.Shards...), func(shard *pb.ShardStatus) bool {
+		descriptor := shard.Route.GetShard()
+		return shard.NeedsRecovery || !shard.IsAvailable && len(descriptor.GetReplicas()) > 0 && !descriptor.HasQuorum(isMember)
+	})
+}
+
+func (app *app) printRecoveryRisks(survey *recovery.Survey) {
+	plan := survey.Preview
+	app.printProgress("%s\n\nThe successor of cluster %d gets %s. Missing nodes: %v.",
+		recoveryRisk, plan.PredecessorId, formatCount(len(plan.Members), "node"), survey.ListMissingNodes())
+	var dataLossNodeIDs []uint32
+	for _, member := range plan.Members {
+		if member.HasLostData {
+			dataLossNodeIDs = append(dataLossNodeIDs, member.NodeId)
+		}
+	}
+	if len(dataLossNodeIDs) > 0 {
+		app.printProgress(dataLossRisk, dataLossNodeIDs)
+	}
+	for _, shard := range plan.Shards {
+		if shard.LastEntry == nil {
+			app.printProgress("RISK: no node that answers has a usable replica of shard %d, so it stays unavailable.", shard.Shard.Id)
+		}
+	}
+}
+
+func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isConfirmed bool) (*pb.ClusterStatus, error) {
+	app.printRecoveryRisks(survey)
+	if !isConfirmed {
+		if err := app.confirmAction("Found the successor?"); err != nil {
+			return nil, err
+		}
+	}
+	successorID := rand.Uint64() | 1
+	err := app.runOperator(ctx, func(operator *recovery.Operator) error {
+		_, err := operator.FoundSuccessor(survey, successorID)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; nodes may be frozen, so run 'tidemark recover' again, or 'tidemark recover cancel'", err)
+	}
+	app.printProgress("Founded cluster %d. Wipe every other disk, settle the interrupted purges, and run 'tidemark recover finish'.", successorID)
+	app.endpoints = listMemberAddresses(survey)
+	if survey, err = app.surveyCluster(ctx); err != nil {
+		return nil, err
+	}
+	return app.getSurveyedStatus(ctx, survey, true)
+}
+
+func listMemberAddresses(survey *recovery.Survey) (addresses []string) {
+	for _, report := range survey.Reports {
+		addresses = append(addresses, report.Address)
+	}
+	return addresses
+}
+
+// getSurveyedStatus asks the nodes of survey. If awaitsLeaders, it waits up to --timeout until every shard has one.
+func (app *app) getSurveyedStatus(ctx context.Context, survey *recovery.Survey, awaitsLeaders bool) (*pb.ClusterStatus, error) {
+	app.endpoints = listMemberAddresses(survey)
+	admin, err := app.connectAdmin()
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(app.timeout); ; time.Sleep(recoveryPollInterval) {
+		cluster, err := app.getClusterStatus(ctx, admin)
+		if err != nil || !awaitsLeaders || cluster.IsAvailable && cluster.Directory.IsAvailable || time.Now().After(deadline) {
+			return cluster, err
+		}
+	}
+}
+
+// checkRecovered tolerates a directory that is only electing its leader.
+func checkRecovered(cluster *pb.ClusterStatus) error {
+	if !cluster.IsAvailable {
+		return newExitError(exitUnavailable, "%s still cannot serve", formatCount(cluster.UnavailableShardCount, "shard"))
+	}
+	directory := cluster.Directory
+	if !directory.IsAvailable &&
+		(directory.NeedsRecovery || len(directory.MissingNodeIds) > 0 || len(directory.Route.GetShard().GetReplicas()) == 0) {
+		return newExitError(exitUnavailable, "the directory still cannot serve")
+	}
+	return nil
+}
+
+func (app *app) finishRecovery(ctx context.Context, isConfirmed bool) error {
+	admin, err := app.connectAdmin()
+	if err != nil {
+		return err
+	}
+	cluster, err := app.getClusterStatus(ctx, admin)
+	if err != nil {
+		return err
+	}
+	if cluster.IsRecoveryUnfinished {
+		app.printProgress(finishStatement, cluster.ClusterId)
+		if !isConfirmed {
+			if err := app.confirmAction("Finish the recovery?"); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := app.newRequestContext(ctx)
+		defer cancel()
+		if _, err := admin.FinishRecovery(ctx, &pb.FinishRecoveryRequest{ClusterId: cluster.ClusterId}); err != nil {
+			return err
+		}
+	}
+	record := struct {
+		ClusterID uint64 `json:"cluster_id,string"`
+	}{cluster.ClusterId}
+	return app.printResult(record, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Cluster %d has no unfinished recovery.\n", cluster.ClusterId)
+	})
+}
+
+func (app *app) cancelRecovery(ctx context.Context) error {
+	var record struct {
+		NodeCount int `json:"unfrozen_node_count"`
+	}
+	err := app.runOperator(ctx, func(operator *recovery.Operator) (err error) {
+		record.NodeCount, err = operator.CancelRecovery()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return app.printResult(record, func(writer io.Writer) { fmt.Fprintf(writer, "Unfroze %s.\n", formatCount(record.NodeCount, "node")) })
+}
