@@ -44,9 +44,9 @@ func (client *Client) getBinding(ctx context.Context) *binding {
 	return current
 }
 
-// bindContext returns a context whose calls only the client's present cluster serves. Once a recovery has replaced that cluster,
+// BindContext returns a context whose calls only the client's present cluster serves. Once a recovery has replaced that cluster,
 // they fail with ErrClusterReplaced. Use it for calls that pass on each other's timestamps, such as the pages of a scan.
-func (client *Client) bindContext(ctx context.Context) context.Context {
+func (client *Client) BindContext(ctx context.Context) context.Context {
 	return client.attachBinding(ctx, client.getBinding(ctx))
 }
 

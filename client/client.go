@@ -154,7 +154,7 @@ func (client *Client) loadFirstRoutes(ctx context.Context) error {
 
 // limitContext binds ctx to the present cluster, and applies Options.Timeout unless ctx has a deadline.
 func (client *Client) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return context.WithCancel(ctx)
 	}

@@ -60,10 +60,10 @@ func (node *interceptedNode) dial(t *testing.T) *Client {
 	return client
 }
 
-// runForEachMethod runs test for each method of Client that takes a context. invoke calls it with valid arguments.
+// runForEachMethod runs test for each method of Client that makes a call. invoke calls it with valid arguments.
 func runForEachMethod(t *testing.T, test func(t *testing.T, invoke func(*Client) error)) {
 	for method := range reflect.TypeFor[*Client]().Methods() {
-		if method.Type.NumIn() < 2 || method.Type.In(1) != reflect.TypeFor[context.Context]() {
+		if method.Type.NumIn() < 2 || method.Type.In(1) != reflect.TypeFor[context.Context]() || method.Name == "BindContext" {
 			continue
 		}
 		t.Run(method.Name, func(t *testing.T) {

@@ -63,7 +63,7 @@ type loadChunk struct {
 // some rows may be loaded. Options.Timeout applies to each chunk. The error is ErrBelowGCThreshold if a shard may have forgotten
 // point deletes after AsOf, and ErrPreconditionFailed if such receipts have expired or FillsAbsentKeys has met a deletion.
 func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions) (LoadResult, error) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	template := &pb.LoadRequest{
 		AsOf: uint64(options.AsOf), DefaultOrigin: uint64(options.DefaultOrigin), FillsAbsentKeys: options.FillsAbsentKeys,
 		OmitsCoveredRows: options.OmitsCoveredRows, AllowLostDeletes: options.AllowsLostDeletes, UndonePurgeIds: options.UndonePurgeIDs,

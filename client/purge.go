@@ -20,7 +20,7 @@ func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, 
 // That can take the whole erasure deadline, so only ctx limits the wait, which outlasts outages.
 // It fails with ErrPreconditionFailed if a recovery may have given the purge up.
 func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.Purge, error) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	for {
 		purge, err := client.GetPurge(ctx, purgeID)
 		switch {

@@ -164,7 +164,7 @@ func (client *Client) Scan(ctx context.Context, span Span, options ScanOptions) 
 // Row. The rows share buffers as those of a Page do. Another iteration yields the same rows.
 func (scanner *Scanner) All() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		scanner.ctx = scanner.client.bindContext(scanner.ctx)
+		scanner.ctx = scanner.client.BindContext(scanner.ctx)
 		ctx, cancel := context.WithCancel(scanner.ctx)
 		defer cancel()
 		options, remainingRowCount := scanner.options, cmp.Or(scanner.options.Limit, math.MaxInt)

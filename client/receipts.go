@@ -43,7 +43,7 @@ func (client *Client) ListPurges(ctx context.Context, options ListPurgesOptions)
 // CheckPurge writes nothing. It fails as Write would because of the batch's purge name or the cluster's limits,
 // and otherwise returns the cutoff that Write would have now, and any earlier run with the name.
 func (client *Client) CheckPurge(ctx context.Context, batch *Batch) (*pb.CheckPurgeResponse, error) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	startTime := client.getTime()
 	if batch.misuse != nil {
 		return nil, convertError(batch.misuse, nil)

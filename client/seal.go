@@ -84,7 +84,7 @@ func (client *Client) ListNamedSeals(ctx context.Context, span Span) (seals []Se
 
 // readSealPages returns the concatenation of all pages.
 func (client *Client) readSealPages(ctx context.Context, span Span) (*pb.ListSealsResponse, error) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	list := &pb.ListSealsResponse{}
 	for remaining := span.toProto(); remaining != nil; {
 		page, err := callPurges(ctx, client, pb.PurgesClient.ListSeals, &pb.ListSealsRequest{Span: remaining})

@@ -261,7 +261,7 @@ func TestIdleClientFollowsTheSuccessorWithoutThePredecessorsTimestamps(t *testin
 	runInVirtualTime(t, func(t *testing.T) {
 		network := newVirtualNetwork(t, newRecordingCluster(7))
 		client := network.dialClient(Options{ClusterID: 7})
-		boundContext := client.bindContext(t.Context())
+		boundContext := client.BindContext(t.Context())
 		require.NoError(t, <-startPut(boundContext, client))
 		scanner := client.Scan(t.Context(), NewPrefixSpan([]byte("a")), ScanOptions{})
 		for _, err := range scanner.All() {

@@ -16,7 +16,7 @@ type CountResult struct {
 // CountRows counts the rows of span at one timestamp. The replicas read every row and send none.
 // The client's timeout applies to each page.
 func (client *Client) CountRows(ctx context.Context, span Span, options ReadOptions) (CountResult, error) {
-	ctx = client.bindContext(ctx)
+	ctx = client.BindContext(ctx)
 	result := CountResult{ReadTimestamp: options.Timestamp}
 	for remaining := span.toProto(); remaining != nil; {
 		scan := &pb.ScanRequest{

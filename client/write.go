@@ -82,7 +82,7 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		return
 	}
 	if len(write.RangeDeletes) > 0 || write.Purge != nil {
-		ctx, done = client.bindContext(ctx), omitReplacedCutoff(done)
+		ctx, done = client.BindContext(ctx), omitReplacedCutoff(done)
 	}
 	if write.Purge.GetName() != "" {
 		write.Purge = proto.CloneOf(write.Purge)
