@@ -448,8 +448,7 @@ func (x *Mutation) GetDelete() bool {
 	return false
 }
 
-// Precondition is evaluated on one key at the write's commit timestamp. Set if_timestamp,
-// if_absent or if_not_purged; the last may accompany either of the others.
+// Precondition is evaluated on one key at the write's commit timestamp. Set if_timestamp or if_absent.
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -457,13 +456,9 @@ type Precondition struct {
 	IfTimestamp uint64 `protobuf:"fixed64,2,opt,name=if_timestamp,json=ifTimestamp,proto3" json:"if_timestamp,omitempty"`
 	// The key must have no visible version.
 	IfAbsent bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	// No range delete may match.
-	IfNotPurged *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
-	// If not zero, the write of the key undoes the version with this timestamp. A write within one shard stores it, so
-	// that includes_point_deletes ignores such a delete, and Get returns it for such a put. It changes no row and no range delete.
-	// The highest bit is a flag. A put with it is no undo, but a row that an import may undo later. A delete with it says that
-	// all earlier versions are undone, purged or deleted.
-	SourceTimestamp uint64 `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
+	// Only log entries of format versions 1 to 5 have these two. A request with either is refused; use Loads.LoadRows.
+	IfNotPurged     *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
+	SourceTimestamp uint64      `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
