@@ -18,7 +18,7 @@ func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, 
 
 // WaitForErasure returns the receipt once no file of any node holds a version that the purge covers.
 // That can take the whole erasure deadline, so only ctx limits the wait, which outlasts outages.
-// It fails with ErrPreconditionFailed if a recovery may have given the purge up.
+// It fails with ErrPreconditionFailed if a recovery may have given the purge up, or if it was undone.
 func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.Purge, error) {
 	ctx = client.BindContext(ctx)
 	for {
@@ -28,6 +28,8 @@ func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.P
 			return purge, err
 		case purge.GetState() == pb.PurgeState_PURGE_STATE_GIVEN_UP:
 			return nil, newError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "a recovery may have given up purge %s; repeat it", purgeID)
+		case purge.GetState() == pb.PurgeState_PURGE_STATE_UNDONE:
+			return nil, newError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "purge %s was undone", purgeID)
 		case purge == nil && err == nil:
 			return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "no receipt has the ID %q", purgeID)
 		}

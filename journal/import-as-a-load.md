@@ -19,8 +19,26 @@ The servers now decide every row, and the command only reads, sorts and sends.
 | What is `now`? | A default cutoff, so it is ordered against writes without a clock. A user who may not fix one for all of its routes gets the cluster's time. | This machine's clock |
 | What is the as-of time of a predecessor's export? | Its read timestamp, but at most the end of that cluster | The read timestamp alone: a remainder that ran on can export after a purge in the successor. |
 | Does `purge undo` read its rows twice? | Yes. The count proves that they are readable before the receipt changes for good. | Marking first leaves an `undone` receipt without rows. |
+| How does one sorted file reach many shards? | A parallel first pass proves that it is valid and strictly ascending, and eight parts are then loaded at once. Alone, that raised 230,000 rows/s (one run) to 390,000. | Sampling a few keys: a correction that is appended to a sorted file would race with its first row. |
 
 `--skip-purged` and `--skip-rows` stay, because they only leave rows out.
+
+## Measurements
+
+Five nodes and the command shared 11 cores of a busy machine, with data on a tmpfs and ten shards. Rows have 220 bytes. The ranges cover three
+alternating runs of `tidemark import FILE`.
+
+| File | Rows/s, `0e3393e` | Rows/s, now | Rows per server CPU second, `0e3393e` | Now |
+|---|---|---|---|---|
+| 10,000 sorted rows | 25,000 to 32,000 | 39,000 to 57,000 | 33,000 to 37,000 | 67,000 to 91,000 |
+| 10,000 unsorted | 21,000 to 41,000 | 42,000 to 58,000 | 21,000 to 34,000 | 67,000 to 91,000 |
+| 1.5 million sorted | 78,000 to 109,000 | 390,000 to 405,000 | 31,000 to 35,000 | 88,000 to 99,000 |
+| 1.5 million unsorted | 88,000 to 113,000 | 291,000 to 342,000 | 25,000 to 28,000 | 58,000 to 63,000 |
+
+The command's peak memory rose from 54 MiB to 161 MiB for the unsorted file, and to 361 MiB for the sorted one.
+
+After 98,000 purges, two rows took 18 to 26 s before, and take 25 to 29 ms. With those purges outside the history, so that only receipts
+know them, they take 35 to 39 ms.
 
 ## Wrong guesses
 
@@ -28,3 +46,4 @@ The servers now decide every row, and the command only reads, sorts and sends.
   removed rows of eight. The bound is now 1971.
 - The first lookup ignored the keys of a receipt, which were added at the same time. A named batch older than the history was then
   restored by `--allow-lost-deletes`.
+- Ending a job that did not exist yet fenced nothing, so a creation in flight could outlive its import. Jobs now share the barrier of holds.

@@ -147,8 +147,9 @@ func (model *loadModel) deferRead(read *Read, key string, row *Row) bool {
 // hasOrigin reports whether a load that began by endTime has a row of key with origin.
 func (model *loadModel) hasOrigin(key string, origin uint64, endTime time.Duration) bool {
 	loaded := model.keys[key]
-	return loaded != nil &&
-		slices.ContainsFunc(loaded.candidates, func(row *candidate) bool { return row.load != nil && row.origin == origin && row.sentTime <= endTime })
+	return loaded != nil && slices.ContainsFunc(loaded.candidates, func(row *candidate) bool {
+		return row.load != nil && row.origin == origin && row.sentTime <= endTime
+	})
 }
 
 // convertLoadsToPuts returns a put for each stored or sealed row of loads, which seals must treat alike.

@@ -71,9 +71,11 @@ files. A file without one fills only absent keys, and stops at a key that a dele
 	command.MarkFlagsMutuallyExclusive("job", "exported-at")
 	set.Var(&flags.defaultOrigin, "timestamp", "the timestamp of the rows that have none, or now (default: the as-of time)")
 	set.StringArrayVar(&flags.undonePurges, "undo", nil, "mark this `purge`, an ID or name, as undone, and load the rows that it removed")
-	set.BoolVar(&flags.options.AllowsLostDeletes, "allow-lost-deletes", false, "load rows although the cluster may have forgotten their point deletes")
+	set.BoolVar(&flags.options.AllowsLostDeletes, "allow-lost-deletes", false,
+		"load rows although the cluster may have forgotten their point deletes")
 	set.Var(&flags.rate, "rate", "the most bytes of keys and values per second, such as 20MiB")
-	set.BoolVar(&flags.options.OmitsCoveredRows, "skip-purged", false, "without an as-of time, leave out the rows that a known deletion covers")
+	set.BoolVar(&flags.options.OmitsCoveredRows, "skip-purged", false,
+		"without an as-of time, leave out the rows that a known deletion covers")
 	set.Uint64Var(&flags.options.SkipCount, "skip-rows", 0, "resume an interrupted import of one file after this many rows")
 	for _, removed := range removedImportFlags {
 		set.Bool(removed.name, false, "")
@@ -119,7 +121,9 @@ func (app *app) newImporter(ctx context.Context) (*importer.Importer, error) {
 		return nil, err
 	}
 	app.addEndpoints(routes)
-	return &importer.Importer{Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false)}, nil
+	return &importer.Importer{
+		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false),
+	}, nil
 }
 
 // makeProgressPrinter returns an Importer.OnProgress. With isResumable, it prints the count for --skip-rows.
@@ -146,6 +150,9 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 			return err
 		}
 		files[index] = importer.File{Name: path, Source: source}
+		if path == "-" {
+			files[index].Name = "standard input"
+		}
 	}
 	runner, err := app.newImporter(ctx)
 	if err != nil {
@@ -153,7 +160,8 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 	}
 	runner.BytesPerSecond, runner.OnProgress = int64(flags.rate), app.makeProgressPrinter(len(files) == 1)
 	options := flags.options
-	options.ExportedAt, options.DefaultOrigin = client.Timestamp(flags.exportedAt.timestampFlag), client.Timestamp(flags.defaultOrigin.timestampFlag)
+	options.ExportedAt = client.Timestamp(flags.exportedAt.timestampFlag)
+	options.DefaultOrigin = client.Timestamp(flags.defaultOrigin.timestampFlag)
 	options.IsHex = app.isHex
 	for _, reference := range flags.undonePurges {
 		purge, err := app.fetchPurge(ctx, reference)

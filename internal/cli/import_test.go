@@ -17,7 +17,8 @@ import (
 
 func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 	t.Parallel()
-	targetCluster, sourceCluster := localtest.StartCluster(t, local.Options{NodeCount: 1}), localtest.StartCluster(t, local.Options{NodeCount: 1})
+	targetCluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	sourceCluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
 	runCase := func(name string, test func(t *testing.T, target, source commandRunner)) {
 		t.Run(name, func(t *testing.T) { test(t, newCommandRunner(t, targetCluster), newCommandRunner(t, sourceCluster)) })
 	}

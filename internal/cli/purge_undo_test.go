@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -59,6 +60,12 @@ func TestPurgeUndo(t *testing.T) {
 		runner.requireExit(exitSuccess, "batch", writeTestFile(t, `{"op": "delete", "key": "c/1"}`), "--name", "erase-key")
 		require.Equal(t, importCounts{Loaded: 1}, undoPurge(runner, "erase-key"))
 		runner.requireRows("c/", "c/1=value")
+
+		store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
+		require.NoError(t, err)
+		defer store.Close()
+		_, err = store.WaitForErasure(t.Context(), runJSON[purgeRecord](runner, "purge", "status", "erase-key").PurgeID)
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 	})
 
 	t.Run("a tenant returns to a backup", func(t *testing.T) {

@@ -57,7 +57,8 @@ func (hold *renewedHold) runRenewals() {
 			hold.renewalError = cmp.Or(err, hold.renewalError)
 		}
 	}
-	hold.app.printProgress("The hold %s was released or has expired. The command fails if its timestamp leaves the history.", hold.request.Name)
+	hold.app.printProgress("The hold %s was released or has expired. The command fails if its timestamp leaves the history.",
+		hold.request.Name)
 }
 
 func (hold *renewedHold) getDuration() time.Duration {

@@ -65,7 +65,8 @@ func (service *loadService) MarkPurgeUndone(ctx context.Context, request *pb.Mar
 		return nil, err
 	}
 	server, caller := service.server, getCaller(ctx)
-	if denial := service.authorizeRequest(caller, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: receipt.ListCoveredSpans()}}); denial != nil {
+	equivalent := &pb.Request{Write: &pb.WriteRequest{RangeDeletes: receipt.ListCoveredSpans()}}
+	if denial := service.authorizeRequest(caller, equivalent); denial != nil {
 		return nil, denial
 	}
 	undoneIDs, err := callDirectory(ctx, server, func(done func([]string, *pb.Error)) { server.node.Purges.MarkUndone(receipt, done) })

@@ -57,7 +57,8 @@ type stream struct {
 }
 
 // loadStream loads rows until they end or yield an error. Unless a load fails, every row before that error is loaded.
-func (loader *loader) loadStream(ctx context.Context, rows iter.Seq2[client.Row, error], options client.LoadOptions, isFileStart bool) error {
+func (loader *loader) loadStream(ctx context.Context, rows iter.Seq2[client.Row, error], options client.LoadOptions,
+	isFileStart bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	current := &stream{loader: loader, options: options, isFileStart: isFileStart}
 	defer func() {
