@@ -131,7 +131,8 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		case received.RemainingSpan != nil && missingCount > 0 && len(received.EncodedRows) < pb.MaxPageBytes:
 			next := options
 			next.Timestamp, next.Limit = Timestamp(received.ReadTimestamp), missingCount
-			client.continuePage(client.attachBinding(ctx, call.binding), convertSpan(received.RemainingSpan), next, bytes.Clone(received.EncodedRows), done)
+			client.continuePage(client.attachBinding(ctx, call.binding), convertSpan(received.RemainingSpan), next,
+				bytes.Clone(received.EncodedRows), done)
 		case options.BorrowsRows:
 			rows := rowSlices.Get().(*[]Row)
 			page, err := decodePage(response.Scan, (*rows)[:0])

@@ -156,7 +156,8 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 }
 
 // sendWithFence first gives request a fence, if it is a change that needs one.
-func (connection *failoverConnection) sendWithFence(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (connection *failoverConnection) sendWithFence(ctx context.Context, method string, request, response any,
+	options ...grpc.CallOption) error {
 	field, sealSpans := pb.FindFenceField(request)
 	if field == nil && isClusterChange(method) {
 		return connection.sendChange(ctx, method, request, response, options...)

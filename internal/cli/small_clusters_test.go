@@ -138,7 +138,8 @@ func TestUpgradedPairAdmitsAThirdNodeThroughItsFollower(t *testing.T) {
 	cluster := localtest.StartCluster(t, options)
 	runner := newCommandRunner(t, cluster)
 	runUntilAccepted := func(arguments ...string) { // These are refused until the directory has a report from every node.
-		require.Eventually(t, func() bool { return runner.runWithInput("", arguments...).exitCode == exitSuccess }, 3*time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return runner.runWithInput("", arguments...).exitCode == exitSuccess },
+			3*time.Minute, 100*time.Millisecond)
 	}
 	runUntilAccepted("shard", "transfer-leader", "1", "--to", "2")
 	followerAddress = cluster.Nodes[0].Address

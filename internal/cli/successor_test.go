@@ -28,7 +28,8 @@ func (member *fakeMember) serveCall(_ any, stream grpc.ServerStream) error {
 		ancestry = member.nextAncestry
 	}
 	lastIndex := len(ancestry) - 1
-	if failure := recipient.CheckCall(stream.Context(), recipient.Identity{ClusterID: identity.ClusterID(ancestry[lastIndex])}); failure != nil {
+	own := recipient.Identity{ClusterID: identity.ClusterID(ancestry[lastIndex])}
+	if failure := recipient.CheckCall(stream.Context(), own); failure != nil {
 		return failure
 	}
 	if method, _ := grpc.MethodFromServerStream(stream); method == pb.KeyValue_GetRoutes_FullMethodName {

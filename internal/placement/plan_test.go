@@ -222,7 +222,8 @@ func TestConvergesAfterRandomTopologyChanges(t *testing.T) {
 		cluster.runPreSplit(30)
 		cluster.assignUsage(rapid.Uint64().Draw(check, "seed"), 0.05)
 		for range rapid.IntRange(1, 40).Draw(check, "changeCount") {
-			if index := rapid.IntRange(0, 3*len(cluster.nodes)).Draw(check, "index"); index < len(cluster.nodes) && cluster.getTopology().memberCount > pb.DefaultReplicationFactor {
+			if index := rapid.IntRange(0, 3*len(cluster.nodes)).Draw(check, "index"); index < len(cluster.nodes) &&
+				cluster.getTopology().memberCount > pb.DefaultReplicationFactor {
 				cluster.nodes[index].IsLeaving = true
 			} else {
 				cluster.addNodes(1, 1)

@@ -95,7 +95,8 @@ func TestSuccessorKeepsTheGivenUpPurgesOfALineage(t *testing.T) {
 	// The ID that format version 5 stored in the receipts of purges after this recovery.
 	const recoveryID = 0x159d4f092d32be35
 	recovery := &pb.ShardRecovery{Epoch: 3, KeptThrough: 500, UnresolvedPurges: []string{"prepared"}}
-	history := History{requireSingleDataShard(t, makeLineageReports([]identity.NodeID{1, 2, 3}, 20, makeLineageShard(2, "", "", 5, recovery)), 1, 2, 3)}
+	reports := makeLineageReports([]identity.NodeID{1, 2, 3}, 20, makeLineageShard(2, "", "", 5, recovery))
+	history := History{requireSingleDataShard(t, reports, 1, 2, 3)}
 	for purge, isGivenUp := range map[*pb.Purge]bool{
 		{Id: "0-kept", CommitTimestamp: 500}:                                     false,
 		{Id: "0-prepared", CommitTimestamp: 400}:                                 true,

@@ -34,7 +34,8 @@ func addNodes(t *testing.T, cluster *local.Cluster, addedCount int) {
 	require.NoError(t, cluster.StartNodes(newStartContext(t), added...))
 }
 
-// startClusterWithShortList returns five nodes whose --join names only the first founderCount, as in a cluster that an earlier release has grown.
+// startClusterWithShortList returns five nodes whose --join names only the first founderCount,
+// as in a cluster that an earlier release has grown.
 func startClusterWithShortList(t *testing.T, founderCount int) *local.Cluster {
 	var shortList string
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 5, ConfigureProcess: func(_ *local.Node, process *local.Process) {
@@ -116,7 +117,8 @@ func TestDelayedOrRepeatedCreationCreatesNothing(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
 	startWaitingFounders(t, cluster)
-	founders, err := pb.NewFormationClient(dialNode(t, cluster.Nodes[2])).GetFounders(t.Context(), &pb.GetFoundersRequest{ReplicationFactor: 3})
+	founders, err := pb.NewFormationClient(dialNode(t, cluster.Nodes[2])).GetFounders(t.Context(),
+		&pb.GetFoundersRequest{ReplicationFactor: 3})
 	require.NoError(t, err)
 	request := &pb.CreateClusterRequest{Tokens: founders.Tokens}
 

@@ -1,12 +1,18 @@
-"""Scripted nodes whose cluster a recovery replaces."""
+"""Scripted and real nodes whose cluster a recovery replaces."""
 
+import json
+import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import grpc
 import pytest
+from conftest import run_command, start_cluster
 
 import tidemark
 from tidemark import Client, Span
@@ -150,3 +156,31 @@ def test_client_stops_at_two_successors(nodes: list[Node], first_ancestry: tuple
     with pytest.raises(tidemark.TwoSuccessorsError):
         connect_client(nodes)
     assert nodes[0].calls + nodes[1].calls == []
+
+
+def test_client_follows_a_real_recovery(binary: Path, tmp_path: Path) -> None:
+    with start_cluster(binary, tmp_path, "--nodes=3") as cluster, Client(cluster.addresses, timeout=120) as client, ExitStack() as stack:
+        batch = tidemark.Batch()
+        for index in range(1001):
+            batch.put(b"a/%04d" % index, b"")
+        client.write(batch)
+        open_scan, predecessor_id = client.scan(SPAN), client.cluster_id
+
+        # All nodes lose power, and two return.
+        run_command(binary, "local", "stop", "--dir", tmp_path, "--kill")
+        for node_id in (1, 2, 3):
+            Path(f"/dev/shm/tidemark-{predecessor_id:016x}-{node_id}.witness").unlink()
+        for node_id, address in enumerate(cluster.addresses[:2], 1):
+            flags = [f"--data-dir={tmp_path}/node-{node_id}", f"--listen={address}", "--memory=256MiB"]
+            stack.callback(stack.enter_context(subprocess.Popen([binary, "start", *flags])).kill)
+        endpoints, deadline = f"--endpoints={cluster.addresses[0]}", time.monotonic() + 120
+        while b"tidemark recover" not in subprocess.run([binary, "status", endpoints], capture_output=True, check=False).stdout:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        status = json.loads(run_command(binary, "recover", "--yes", "--timeout=2m", "--output=json", endpoints))
+
+        with pytest.raises(tidemark.ClusterReplacedError):
+            list(open_scan)
+        assert client.cluster_id == int(status["cluster_id"]) != predecessor_id
+        client.put(b"a/new", b"")
+        assert client.count_rows(SPAN) == 1002
