@@ -189,7 +189,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
 | [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](bug-kept-log-rewrite-memory.md) | partly fixed |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | partly fixed |
-| [A node served the log of another cluster](bug-known-foreign-file.md) | fixed |
+| [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | partly fixed |

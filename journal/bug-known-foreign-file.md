@@ -1,6 +1,6 @@
 # A node served the log of another cluster
 
-State: fixed
+State: partly fixed
 
 The journal admitted it, and a model tester of the operator's tools reproduced it: with one log segment of another cluster, a node returned that cluster's rows.
 
@@ -20,6 +20,10 @@ My first version needed only a majority, and skipped the voters that did not ans
 the others would then agree. With foreign tables too, it sent snapshots that replaced their replicas. An adopted replica now sends none until a majority has matched it.
 
 **Limits.** A shard with one voter has nothing to compare with: for each swapped file there is a history in which this node wrote the same bytes. Files that an earlier upgrade has adopted are not compared again.
+`TestSoleVoterServesNoRowOfAnAdoptedForeignFile` is expected to fail.
+
+**On real processes.** A model tester upgraded five nodes of `128b67c`, one of them with the longer log of another cluster. That node either stayed unverified, or stopped at an
+entry whose timestamp was too low. No node served a client. But `status` said `AVAILABLE`, so each replica now reports its refusal.
 
 **Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade`, `TestCacheOfAnotherClusterRemovesNoReplica`, `TestUpgradeRefusesASegmentOfAnotherNode`
 and `TestUpgradeRefusesAManifestOfAnotherNode`. The second fix has `TestClusterServesNoRowOfAnAdoptedForeignFile`, `TestLeaderWithForeignFilesReplacesNoReplica`,

@@ -319,6 +319,8 @@ type ReplicaStatus struct {
 	DiskFault string `protobuf:"bytes,12,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The last entry of the replica's log, which may be uncommitted.
 	LastIndex uint64 `protobuf:"varint,13,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Why the replica would refuse every read and write of a client, even as the leader. Normally empty.
+	ClientRefusal string `protobuf:"bytes,14,opt,name=client_refusal,json=clientRefusal,proto3" json:"client_refusal,omitempty"`
 	// After a recovery: the log ends before, or exactly at, the entry at which the successor continues the shard.
 	IsBehindRecovery bool `protobuf:"varint,45,opt,name=is_behind_recovery,json=isBehindRecovery,proto3" json:"is_behind_recovery,omitempty"`
 	IsAtRecovery     bool `protobuf:"varint,46,opt,name=is_at_recovery,json=isAtRecovery,proto3" json:"is_at_recovery,omitempty"`
@@ -445,6 +447,13 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetClientRefusal() string {
+	if x != nil {
+		return x.ClientRefusal
+	}
+	return ""
 }
 
 func (x *ReplicaStatus) GetIsBehindRecovery() bool {
@@ -1731,7 +1740,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b(\x10)\"\xa7\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b(\x10)\"\xce\x04\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1751,7 +1760,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"disk_fault\x18\f \x01(\tR\tdiskFault\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\r \x01(\x04R\tlastIndex\x12,\n" +
+	"last_index\x18\r \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0eclient_refusal\x18\x0e \x01(\tR\rclientRefusal\x12,\n" +
 	"\x12is_behind_recovery\x18- \x01(\bR\x10isBehindRecovery\x12$\n" +
 	"\x0eis_at_recovery\x18. \x01(\bR\fisAtRecovery\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +

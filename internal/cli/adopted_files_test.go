@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -65,4 +66,19 @@ func TestUpgradedClusterServesOnlyIfItsReplicasAreEqual(t *testing.T) {
 		assert.Empty(t, result.stdout)
 		assert.Contains(collect, result.stderr, "was upgraded with a file of another cluster")
 	}, time.Minute, 50*time.Millisecond)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Regexp(collect, `(?s)^UNAVAILABLE.*was upgraded with a file of another cluster`, runner.runWithInput("", "status").stdout)
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestSoleVoterServesNoRowOfAnAdoptedForeignFile(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner, node := newCommandRunner(t, cluster), cluster.Nodes[0]
+	runner.requireExit(exitSuccess, "put", "own", "row")
+	require.NoError(t, cluster.Kill())
+	addForeignRow(t, node, emptyOwnerFiles(t, node))
+	require.NoError(t, cluster.StartProcess(node))
+	runner.waitForExit(exitSuccess, "status")
+	assert.NotEqual(knownbug.ExpectFailure(t, "known-foreign-file"), exitSuccess, runner.runWithInput("", "get", "foreign").exitCode)
 }

@@ -213,6 +213,7 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		replica.PutRefusal = server.node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
+		replica.ClientRefusal = server.node.Store.GetClientRefusal(replica.Route.Shard.GetShardID())
 		replica.DiskFault = server.node.Store.GetDiskFault()
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes

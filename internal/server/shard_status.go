@@ -133,7 +133,8 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	hasQuorum := descriptor.HasQuorum(isPresent)
 	hasWorkingDisk := func(id identity.ReplicaID) bool { return isPresent(id) && reports[id.GetNode()].DiskFault == "" }
 	hasLeader, hasDiskQuorum := shard.Route.LeaderNodeId != 0, descriptor.HasQuorum(hasWorkingDisk)
-	shard.IsAvailable = hasDiskQuorum && hasLeader
+	clientRefusal := reports[identity.NodeID(shard.Route.LeaderNodeId)].GetClientRefusal()
+	shard.IsAvailable = hasDiskQuorum && hasLeader && clientRefusal == ""
 	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !slices.Contains(shard.DataLossNodeIds, uint32(id.GetNode())) })
 	view := recovery.ShardView{Descriptor: descriptor, Replicas: reports, DataLossNodeIDs: shard.DataLossNodeIds, Plan: plan}
 	shard.NeedsRecovery = !hasLeader && view.NeedsRecovery()
@@ -158,6 +159,8 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		reasons = append(reasons, "too few voters have a working disk")
 	case !hasLeader:
 		reasons = append(append(reasons, "no leader yet"), waitReasons...)
+	case clientRefusal != "":
+		reasons = append(reasons, clientRefusal)
 	}
 	if len(shard.MissingNodeIds) > 0 {
 		reasons = append(reasons, "missing on "+formatNodes(shard.MissingNodeIds))

@@ -117,6 +117,14 @@ func (check *adoptionCheck) permitsSnapshot(local *localShard) bool {
 // IsComparingAdoptedFiles reports whether the node refuses clients until it has compared its replicas with their peers.
 func (store *Store) IsComparingAdoptedFiles() bool { return store.adoption != nil }
 
+// GetClientRefusal returns why the local replica of a data shard refuses clients, or an empty string.
+func (store *Store) GetClientRefusal(id identity.ShardID) string {
+	if id == identity.DirectoryShardID {
+		return ""
+	}
+	return store.adoption.checkShard(store.shardsByID[id]).GetMessage()
+}
+
 // pollShards requests the comparisons that are due, and repeats until every replica has passed. A nil check does nothing.
 func (check *adoptionCheck) pollShards() {
 	if check == nil {
