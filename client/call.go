@@ -36,6 +36,8 @@ type call struct {
 	probe *routing.Probe
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
+	// moveCount is the number of attempts that were withdrawn for a better path.
+	moveCount int32
 	// isDirect is the flag of the current attempt.
 	isDirect bool
 	// isNamed is set for a named purge, and mayHoldName once its name may be claimed. hasClaim is set for the steps after the claim.
@@ -234,6 +236,16 @@ func (call *call) handleFailure(failure *pb.Error) {
 	} else {
 		call.client.monitor.scheduleRetry(call)
 	}
+}
+
+// getStallTimeout returns the age from which the attempt may move to another node. For a read, it doubles with each move
+// after the second: a move discards the transfer of the response, which may take longer than a leadership lasts.
+func (call *call) getStallTimeout() time.Duration {
+	const promptMoveCount, maxDoublings = 2, 7
+	if call.retry.Operation == routing.OperationWrite {
+		return routing.StallTimeout
+	}
+	return routing.StallTimeout << min(max(call.moveCount-promptMoveCount, 0), maxDoublings)
 }
 
 // getEndCause returns why the call may not continue, or nil.

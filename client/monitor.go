@@ -235,13 +235,15 @@ func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCa
 				return errCallEnded
 			case age >= call.retry.GetAttemptTimeout()+routing.GetTransferTime(len(call.payload))+extraTimeout:
 				return errAttemptTimeout
-			case age < routing.StallTimeout, call.probe != nil, call.retry.ReplicaNode != 0, call.preferred != nil,
+			case age < call.getStallTimeout(), call.probe != nil, call.retry.ReplicaNode != 0, call.preferred != nil,
 				checkCount >= maxRouteChecks && !hasNewRoutes:
 				return nil
 			}
 			err := monitor.checkLeader(call, connection.node, now)
 			if err == nil {
 				checkCount++
+			} else {
+				call.moveCount++
 			}
 			return err
 		})...)

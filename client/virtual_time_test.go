@@ -109,3 +109,23 @@ func TestWriteReachesTheNewLeaderInTime(t *testing.T) {
 		})
 	}
 }
+
+// A read of many megabytes on overloaded nodes can take longer than each leadership.
+func TestReadOutlastsFrequentLeaderChanges(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var longestAttempt time.Duration
+		attemptTime := time.Now()
+		cluster := startVirtualCluster(t, func(uint32, *pb.Request) *pb.Response {
+			longestAttempt, attemptTime = max(longestAttempt, time.Since(attemptTime)), time.Now()
+			return nil
+		})
+		cluster.dial(t, Options{}).ScanPageAsync(t.Context(), NewPrefixSpan([]byte("a")), ScanOptions{}, func(Page, error) {})
+		for index := range uint32(40) {
+			time.Sleep(200 * time.Millisecond)
+			cluster.electLeader((index+1)%3 + 1)
+		}
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		require.Greater(t, longestAttempt, 2*time.Second)
+	})
+}
