@@ -120,7 +120,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		id:                  max(rand.Uint64(), 1),
 		origin:              time.Now(),
 		mismatchedAddresses: make(chan string, maxQueuedMismatchCount),
-		routes:              routing.NewClientCache(),
+		routes:              routing.NewCache(),
 		connections:         map[identity.NodeID]*connection{},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())

@@ -23,24 +23,3 @@ func TestCachedRouteOutlastsTheReceiveBuffer(t *testing.T) {
 	clear(batch.buffer)
 	require.EqualExportedValues(t, expected, client.routes.Find([]byte("c")))
 }
-
-// A user who has lost the role monitor gets routes without lineages.
-func TestRouteWithoutALineageReplacesOneOfALowerGeneration(t *testing.T) {
-	client := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response { return nil }).dial(t, Options{})
-	const recoveredGeneration = 1 << 40
-	for _, update := range []struct {
-		generation, expectedGeneration uint64
-		lineage                        []*pb.ShardRecovery
-	}{
-		{recoveredGeneration, recoveredGeneration, []*pb.ShardRecovery{{Epoch: 1}}},
-		{recoveredGeneration - 1, recoveredGeneration, nil},
-		{recoveredGeneration + 1, recoveredGeneration + 1, nil},
-		{recoveredGeneration, recoveredGeneration, []*pb.ShardRecovery{{Epoch: 1}}}, // The last one may have been given up.
-	} {
-		client.updateRoutes(client.binding.Load(), []*pb.Route{{Shard: &pb.ShardDescriptor{Id: 2, Generation: update.generation, Lineage: update.lineage}}})
-		client.routeMutex.RLock()
-		actual := client.routes.Find([]byte("c")).Shard.Generation
-		client.routeMutex.RUnlock()
-		require.Equal(t, update.expectedGeneration, actual)
-	}
-}

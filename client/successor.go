@@ -75,7 +75,7 @@ func (client *Client) replaceBinding(successor recipient.Ancestry) map[identity.
 	defer client.routeMutex.Unlock()
 	replaced := client.connections
 	client.binding.Store(client.newBinding(successor))
-	client.routes, client.connections = routing.NewClientCache(), map[identity.NodeID]*connection{}
+	client.routes, client.connections = routing.NewCache(), map[identity.NodeID]*connection{}
 	for node, connection := range replaced {
 		client.connections[node] = newConnection(client, node, connection.address)
 	}

@@ -1476,8 +1476,10 @@ type ProbeResponse struct {
 	FoundingRefusal string `protobuf:"bytes,9,opt,name=founding_refusal,json=foundingRefusal,proto3" json:"founding_refusal,omitempty"`
 	// The addresses of the members that have sent this process a probe with its cluster_id, by node ID.
 	MemberAddresses map[uint32]string `protobuf:"bytes,10,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node serves a successor of the request's cluster_id.
+	IsSuccessor   bool `protobuf:"varint,45,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -1578,6 +1580,13 @@ func (x *ProbeResponse) GetMemberAddresses() map[uint32]string {
 		return x.MemberAddresses
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetIsSuccessor() bool {
+	if x != nil {
+		return x.IsSuccessor
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -1840,7 +1849,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\fstores_token\x18\x03 \x01(\bR\vstoresToken\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x05 \x01(\rR\x06nodeId\"\xc4\x03\n" +
+	"\anode_id\x18\x05 \x01(\rR\x06nodeId\"\xe7\x03\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1853,7 +1862,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\x12)\n" +
 	"\x10founding_refusal\x18\t \x01(\tR\x0ffoundingRefusal\x12Z\n" +
 	"\x10member_addresses\x18\n" +
-	" \x03(\v2/.tidemark.v1.ProbeResponse.MemberAddressesEntryR\x0fmemberAddresses\x1aB\n" +
+	" \x03(\v2/.tidemark.v1.ProbeResponse.MemberAddressesEntryR\x0fmemberAddresses\x12!\n" +
+	"\fis_successor\x18- \x01(\bR\visSuccessor\x1aB\n" +
 	"\x14MemberAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +

@@ -4,10 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"strings"
 )
 
-// computeID returns a number that is not zero, and equal for two recoveries if IsSame holds.
+// Up to format version 5, a receipt named the recoveries in its shards' lineages. The replay of such logs still needs that.
+
+// computeID returns a number that identifies the recovery, and is not zero.
 func (recovery *ShardRecovery) computeID() uint64 {
 	hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, recovery.Epoch), recovery.ShardStart...))
 	return binary.LittleEndian.Uint64(hash[:]) | 1
@@ -27,19 +28,4 @@ func AddRecoveryID(ids []uint64, id uint64) []uint64 {
 		return ids
 	}
 	return append(slices.Clip(ids), id)
-}
-
-// MayHaveGivenUp reports whether the shard overlaps purge, and one of its recoveries after the commit is not known to have kept it.
-// The purge's recovery IDs say which came after it: a given-up timestamp can be above those of the recovered history.
-func (descriptor *ShardDescriptor) MayHaveGivenUp(purge *Purge) bool {
-	_, idSuffix, _ := strings.Cut(purge.Id, "-")
-	for _, recovery := range slices.Backward(descriptor.GetLineage()) {
-		if len(purge.RecoveryIds) > 0 && slices.Contains(purge.RecoveryIds, recovery.computeID()) {
-			break
-		}
-		if recovery.KeptThrough != 0 && purge.CommitTimestamp > recovery.KeptThrough || slices.Contains(recovery.UnresolvedPurges, idSuffix) {
-			return purge.OverlapsSpan(descriptor.GetKeySpan())
-		}
-	}
-	return false
 }

@@ -2352,11 +2352,11 @@ type ShardDescriptor struct {
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Increases with each split and membership change. Of two overlapping descriptors, the one
-	// with the higher generation is newer, unless their lineages order them.
+	// with the higher generation is newer.
 	Generation          uint64               `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas            []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaSequence uint32               `protobuf:"varint,6,opt,name=next_replica_sequence,json=nextReplicaSequence,proto3" json:"next_replica_sequence,omitempty"`
-	// The operator's recoveries of the shard and of the shards that it was split from, oldest first.
+	// Only the upgrade reads this: the recoveries, up to format version 5, of the shard and of the shards that it was split from, oldest first.
 	Lineage []*ShardRecovery `protobuf:"bytes,7,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// If splits at the bounds of holds have created the shard: the shard that they divided, as part of which the purge limit counts it.
 	HoldParentId  uint64 `protobuf:"varint,8,opt,name=hold_parent_id,json=holdParentId,proto3" json:"hold_parent_id,omitempty"`

@@ -32,8 +32,6 @@ type commit struct {
 	job *job
 	// preparedGeneration is that of the home shard's span, whose keys got no Prepare.
 	preparedGeneration uint64
-	// recoveryIDs are those of the participants that have logged a command of a purge.
-	recoveryIDs []uint64
 	// refusal is why a participant refused its part for good, or nil.
 	refusal    *pb.Error
 	isAborted  bool
@@ -82,9 +80,6 @@ func (commit *commit) proposeOnShards(job *job, regions []keyspan.Span, buildCom
 		job.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
 			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 				coordinator.markUnavailable(key)
-			}
-			if response.Error == nil && commit.request.IsPurge() {
-				commit.recoveryIDs = pb.AddRecoveryID(commit.recoveryIDs, response.RecoveryId)
 			}
 			done(response)
 		}).start()
@@ -170,7 +165,7 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 	}
 	decide := &shardpb.Decide{
 		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
-		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED, RecoveryIds: commit.recoveryIDs,
+		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED,
 	}
 	if residue := shard.ComputeCommitResidue(commit.request); decide.Commit && residue != 0 {
 		decide.CommitResidue, decide.Generation = residue, commit.preparedGeneration

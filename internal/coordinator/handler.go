@@ -100,7 +100,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 func (handler *shardHandler) proposeCommand() {
 	handler.coordinator.options.Store.Propose(handler.shardID, handler.request.Command, func(result shard.Result) {
 		handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{
-			Error: result.Error, Timestamp: uint64(result.Timestamp), RecoveryId: result.Descriptor.GetLastRecoveryID(),
+			Error: result.Error, Timestamp: uint64(result.Timestamp),
 		})
 	})
 }

@@ -30,9 +30,6 @@ type Cache struct {
 // NewCache returns a cache without routes.
 func NewCache() *Cache { return &Cache{segments: []Segment{{}}} }
 
-// NewClientCache is NewCache.
-func NewClientCache() *Cache { return NewCache() }
-
 // Find returns the route of key, or nil.
 func (cache *Cache) Find(key []byte) *pb.Route { return cache.FindSegment(key).Route }
 
@@ -96,7 +93,7 @@ func (cache *Cache) UpdateAll(routes []*pb.Route) bool {
 	return hasChanged
 }
 
-// Update keeps the descriptor with the latest lineage and generation for each key of route, and the leader
+// Update keeps the descriptor with the latest generation for each key of route, and the leader
 // hint with the highest term. The order of updates does not matter for descriptors. It retains
 // route, and reports whether the cache changed.
 func (cache *Cache) Update(route *pb.Route) bool {

@@ -32,7 +32,7 @@ type formationService struct {
 	hasNode bool
 }
 
-func (service *formationService) Probe(_ context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
+func (service *formationService) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
 	server := service.server
 	if request.ProtocolVersion != transport.ProtocolVersion {
 		return nil, status.Error(codes.FailedPrecondition, transport.NewVersionError(request.ProtocolVersion).Error())
@@ -54,6 +54,9 @@ func (service *formationService) Probe(_ context.Context, request *pb.ProbeReque
 		response.FoundingRefusal = server.describeFoundingRefusal()
 	} else if request.ClusterId == uint64(stored.ClusterID) {
 		response.MemberAddresses = server.memberAddresses.addAddress(request.NodeId, request.MemberAddress)
+	} else if service.hasNode && slices.Contains(server.node.Directory.GetRecoveries().ListPredecessorIDs(), request.ClusterId) {
+		// The successor of an abandoned run of the command has never reached its directory, and must stop no node.
+		response.IsSuccessor, _ = readOnLoop(ctx, server, server.node.Directory.IsSynced)
 	}
 	return response, nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
+
+var errExcluded = errors.New("a recovery has excluded this disk")
 
 // addressTable holds the addresses that restarted members have given. The directory needs them to elect a
 // leader, and so cannot supply them. It is safe for concurrent use.
@@ -42,7 +45,9 @@ func (server *Server) exchangeAddresses(ctx context.Context) {
 		if isSynced, _ := readOnLoop(ctx, server, server.node.Directory.IsSynced); isSynced {
 			return
 		}
-		if err := server.checkJoinAddresses(ctx); err != nil {
+		if err := server.checkJoinAddresses(ctx); errors.Is(err, errExcluded) {
+			server.fail(err)
+		} else if err != nil {
 			server.logger.Warn("--join names no node of this cluster", "error", err)
 		}
 	}
@@ -50,7 +55,7 @@ func (server *Server) exchangeAddresses(ctx context.Context) {
 
 // checkJoinAddresses tells the transport where the nodes at the --join addresses and their callers are,
 // so that a cluster finds itself even if every address has changed. It returns an error if other nodes
-// answer there, and all of them belong to another cluster.
+// answer there, and all of them belong to another cluster, or if one serves a successor.
 func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	stored := server.identity.Load()
 	request := &pb.ProbeRequest{ClusterId: uint64(stored.ClusterID), NodeId: uint32(stored.NodeID)}
@@ -59,6 +64,9 @@ func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	for _, result := range server.probeAddresses(ctx, server.config.JoinAddresses, request) {
 		switch response := result.response; {
 		case response.GetClusterId() == 0:
+		case response.IsSuccessor:
+			return fmt.Errorf("%w: %s serves cluster %d, a successor of cluster %d; empty %s, and start the node again to join with a new ID",
+				errExcluded, result.address, response.ClusterId, stored.ClusterID, server.config.DataDirectory)
 		case slices.Contains(server.node.Directory.GetRecoveries().ListPredecessorIDs(), response.ClusterId): // It may be about to follow.
 		case response.ClusterId == uint64(stored.ClusterID):
 			isPeer := response.Token != stored.Token

@@ -193,7 +193,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	case *shardpb.Command_Rejoin:
 		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
 		if kind.Rejoin.GetEpoch() != 0 {
-			machine.state.beginEpoch(kind.Rejoin, previous, timestamp)
+			machine.state.beginEpoch(kind.Rejoin, previous)
 		}
 	default:
 		err = errors.New("the command is of a kind that needs a newer binary")

@@ -141,7 +141,7 @@ func ProjectChange(descriptor *pb.ShardDescriptor, command *shardpb.Command) []*
 	case command.GetChangeReplicas() != nil:
 		_ = machine.applyChangeReplicas(command.GetChangeReplicas()) // A refusal changes nothing.
 	case command.GetRejoin().GetEpoch() != 0:
-		machine.state.beginEpoch(command.GetRejoin(), 0, 0)
+		machine.state.beginEpoch(command.GetRejoin(), 0)
 	}
 	return []*pb.ShardDescriptor{machine.state.Descriptor}
 }

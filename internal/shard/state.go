@@ -53,8 +53,6 @@ type State struct {
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
-	// Recoveries are those of the shard and its ancestors, in log order.
-	Recoveries []*shardpb.Recovery
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
 	// Seals holds the keys of the shard whose puts are refused.

@@ -668,8 +668,6 @@ type ShardResponse struct {
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
-	// For a command: the ID of the shard's last recovery, or zero.
-	RecoveryId    uint64 `protobuf:"fixed64,70,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,13 +798,6 @@ func (x *ShardResponse) GetRequestPolicy() *shardpb.RequestPolicy {
 		return x.RequestPolicy
 	}
 	return nil
-}
-
-func (x *ShardResponse) GetRecoveryId() uint64 {
-	if x != nil {
-		return x.RecoveryId
-	}
-	return 0
 }
 
 type CommittedWrite struct {
@@ -1085,7 +1076,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xd0\x05\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xb5\x05\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1102,9 +1093,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12-\n" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
-	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12\x1f\n" +
-	"\vrecovery_id\x18F \x01(\x06R\n" +
-	"recoveryIdJ\x04\b\x14\x10\x15\"c\n" +
+	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicyJ\x04\b\x14\x10\x15J\x04\bF\x10G\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +

@@ -897,14 +897,6 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
-	if m.RecoveryId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecoveryId))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb1
-	}
 	if m.HasVersion {
 		i--
 		if m.HasVersion {
@@ -1702,9 +1694,6 @@ func (m *ShardResponse) SizeVT() (n int) {
 	}
 	if m.HasVersion {
 		n += 3
-	}
-	if m.RecoveryId != 0 {
-		n += 10
 	}
 	if m.RequestPolicy != nil {
 		if size, ok := interface{}(m.RequestPolicy).(interface {
@@ -3789,16 +3778,6 @@ func (m *ShardResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVersion = bool(v != 0)
-		case 70:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryId", wireType)
-			}
-			m.RecoveryId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RecoveryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 81:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestPolicy", wireType)
@@ -6351,16 +6330,6 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasVersion = bool(v != 0)
-		case 70:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryId", wireType)
-			}
-			m.RecoveryId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RecoveryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 81:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestPolicy", wireType)

@@ -1628,7 +1628,7 @@ type Rejoin struct {
 	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The incarnation that asked for it. Zero for all replicas, and in entries of older releases.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// If not zero, an operator's recovery begins this epoch. The command is then the only one of its entry.
+	// Up to format version 5: if not zero, an operator's recovery begins this epoch. The command is then the only one of its entry.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With an epoch: the term of the last entry of earlier epochs.
 	PreviousTerm uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
@@ -1784,77 +1784,6 @@ func (x *RejoinRecord) GetIncarnation() uint64 {
 	return 0
 }
 
-// Recovery records the start of an epoch.
-type Recovery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// That of its Rejoin. The entries of earlier epochs at or above it were given up.
-	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The index of the epoch's first entry, and the term of the entry before that.
-	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Recovery) Reset() {
-	*x = Recovery{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Recovery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Recovery) ProtoMessage() {}
-
-func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
-func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Recovery) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Recovery) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *Recovery) GetFirstIndex() uint64 {
-	if x != nil {
-		return x.FirstIndex
-	}
-	return 0
-}
-
-func (x *Recovery) GetPreviousTerm() uint64 {
-	if x != nil {
-		return x.PreviousTerm
-	}
-	return 0
-}
-
 // Membership is what a replica's checkpoint and whole log say about the shard's replicas.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1867,7 +1796,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1808,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1821,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1929,7 +1858,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1870,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +1883,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -2018,7 +1947,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +1959,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +1972,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -2114,7 +2043,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2055,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2068,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -2257,15 +2186,13 @@ type Metadata struct {
 	FirstPointDeleteTimestamp uint64         `protobuf:"fixed64,51,opt,name=first_point_delete_timestamp,json=firstPointDeleteTimestamp,proto3" json:"first_point_delete_timestamp,omitempty"`
 	FirstRangeDeleteTimestamp uint64         `protobuf:"fixed64,52,opt,name=first_range_delete_timestamp,json=firstRangeDeleteTimestamp,proto3" json:"first_range_delete_timestamp,omitempty"`
 	RequestPolicy             *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
-	// In log order.
-	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2204,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2217,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -2468,13 +2395,6 @@ func (x *Metadata) GetRequestPolicy() *RequestPolicy {
 	return nil
 }
 
-func (x *Metadata) GetRecoveries() []*Recovery {
-	if x != nil {
-		return x.Recoveries
-	}
-	return nil
-}
-
 // SealRemoval covers the removals of seals within [start, end) at or below timestamp.
 type SealRemoval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2488,7 +2408,7 @@ type SealRemoval struct {
 
 func (x *SealRemoval) Reset() {
 	*x = SealRemoval{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2420,7 @@ func (x *SealRemoval) String() string {
 func (*SealRemoval) ProtoMessage() {}
 
 func (x *SealRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2433,7 @@ func (x *SealRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRemoval.ProtoReflect.Descriptor instead.
 func (*SealRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SealRemoval) GetStart() []byte {
@@ -2549,7 +2469,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2481,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2494,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -2611,7 +2531,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2543,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2556,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2674,7 +2594,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2606,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2619,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2751,7 +2671,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2683,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2696,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2966,13 +2886,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x84\x01\n" +
-	"\bRecovery\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
-	"\vfirst_index\x18\x03 \x01(\x04R\n" +
-	"firstIndex\x12#\n" +
-	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\"{\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"{\n" +
 	"\n" +
 	"Membership\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x129\n" +
@@ -3003,7 +2917,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xf8\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xc1\n" +
 	"\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
@@ -3032,10 +2946,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10delete_threshold\x182 \x01(\x06R\x0fdeleteThreshold\x12?\n" +
 	"\x1cfirst_point_delete_timestamp\x183 \x01(\x06R\x19firstPointDeleteTimestamp\x12?\n" +
 	"\x1cfirst_range_delete_timestamp\x184 \x01(\x06R\x19firstRangeDeleteTimestamp\x12G\n" +
-	"\x0erequest_policy\x18& \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12;\n" +
-	"\n" +
-	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
-	"recoveries\"S\n" +
+	"\x0erequest_policy\x18& \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicyJ\x04\b(\x10)\"S\n" +
 	"\vSealRemoval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
@@ -3075,7 +2986,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -3099,31 +3010,30 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*SetClusterVersion)(nil),            // 19: tidemark.shard.v1.SetClusterVersion
 	(*Rejoin)(nil),                       // 20: tidemark.shard.v1.Rejoin
 	(*RejoinRecord)(nil),                 // 21: tidemark.shard.v1.RejoinRecord
-	(*Recovery)(nil),                     // 22: tidemark.shard.v1.Recovery
-	(*Membership)(nil),                   // 23: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 24: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 25: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 26: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 27: tidemark.shard.v1.Metadata
-	(*SealRemoval)(nil),                  // 28: tidemark.shard.v1.SealRemoval
-	(*ExpiredRequests)(nil),              // 29: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 30: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 31: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 32: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 33: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 34: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 35: tidemark.v1.Span
-	(*tidemarkpb.Row)(nil),               // 36: tidemark.v1.Row
-	(*tidemarkpb.LoadJob)(nil),           // 37: tidemark.v1.LoadJob
-	(*tidemarkpb.Hold)(nil),              // 38: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 39: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardRecovery)(nil),     // 40: tidemark.v1.ShardRecovery
-	(*tidemarkpb.ShardDescriptor)(nil),   // 41: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 42: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 43: tidemark.v1.ErrorCode
+	(*Membership)(nil),                   // 22: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 23: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 24: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 25: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 26: tidemark.shard.v1.Metadata
+	(*SealRemoval)(nil),                  // 27: tidemark.shard.v1.SealRemoval
+	(*ExpiredRequests)(nil),              // 28: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 29: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 30: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 31: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 32: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 33: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 34: tidemark.v1.Span
+	(*tidemarkpb.Row)(nil),               // 35: tidemark.v1.Row
+	(*tidemarkpb.LoadJob)(nil),           // 36: tidemark.v1.LoadJob
+	(*tidemarkpb.Hold)(nil),              // 37: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 38: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardRecovery)(nil),     // 39: tidemark.v1.ShardRecovery
+	(*tidemarkpb.ShardDescriptor)(nil),   // 40: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 41: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 42: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	33, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	32, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -3141,49 +3051,48 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	8,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
 	7,  // 16: tidemark.shard.v1.Command.load:type_name -> tidemark.shard.v1.Load
 	12, // 17: tidemark.shard.v1.Command.set_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	33, // 18: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	34, // 19: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	32, // 18: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	33, // 19: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
 	4,  // 20: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	35, // 21: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	34, // 22: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	34, // 23: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	34, // 24: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	36, // 25: tidemark.shard.v1.Load.rows:type_name -> tidemark.v1.Row
-	35, // 26: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	34, // 21: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	33, // 22: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	33, // 23: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	33, // 24: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	35, // 25: tidemark.shard.v1.Load.rows:type_name -> tidemark.v1.Row
+	34, // 26: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
 	11, // 27: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	37, // 28: tidemark.shard.v1.GCPolicy.load_jobs:type_name -> tidemark.v1.LoadJob
-	38, // 29: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	36, // 28: tidemark.shard.v1.GCPolicy.load_jobs:type_name -> tidemark.v1.LoadJob
+	37, // 29: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
 	13, // 30: tidemark.shard.v1.RequestPolicy.roles_version:type_name -> tidemark.shard.v1.SettingVersion
 	14, // 31: tidemark.shard.v1.RequestPolicy.limits:type_name -> tidemark.shard.v1.PurgeLimits
 	13, // 32: tidemark.shard.v1.PurgeLimits.version:type_name -> tidemark.shard.v1.SettingVersion
-	39, // 33: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	40, // 34: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
-	41, // 35: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	38, // 33: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	39, // 34: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
+	40, // 35: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	21, // 36: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	33, // 37: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	42, // 38: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	33, // 39: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	34, // 40: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	35, // 41: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	41, // 42: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	24, // 43: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	25, // 44: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	26, // 45: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	31, // 46: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	32, // 37: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	41, // 38: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	32, // 39: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	33, // 40: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	34, // 41: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	40, // 42: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	23, // 43: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	24, // 44: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	25, // 45: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	30, // 46: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	21, // 47: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	30, // 48: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	29, // 48: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
 	10, // 49: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	29, // 50: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	28, // 51: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	28, // 50: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	27, // 51: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
 	12, // 52: tidemark.shard.v1.Metadata.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	22, // 53: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	32, // 54: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	43, // 55: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	31, // 53: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	42, // 54: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -3217,7 +3126,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

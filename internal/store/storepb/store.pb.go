@@ -7,7 +7,7 @@
 package storepb
 
 import (
-	tidemarkpb "github.com/wilvane/tidemark/api/tidemarkpb"
+	_ "github.com/wilvane/tidemark/api/tidemarkpb"
 	shardpb "github.com/wilvane/tidemark/internal/shard/shardpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -249,10 +249,8 @@ type DataLoss struct {
 	OrphanShardIds []uint64 `protobuf:"varint,3,rep,packed,name=orphan_shard_ids,json=orphanShardIds,proto3" json:"orphan_shard_ids,omitempty"`
 	// The tables of the replicas that found corruption while they ran. A start reads each shard that has one of them in full.
 	SuspectTableNumbers []uint64 `protobuf:"varint,4,rep,packed,name=suspect_table_numbers,json=suspectTableNumbers,proto3" json:"suspect_table_numbers,omitempty"`
-	// The replacements of conflicting recoveries that the node's discarded replicas had proven or received.
-	Replacements  []*tidemarkpb.ShardRecovery `protobuf:"bytes,5,rep,name=replacements,proto3" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DataLoss) Reset() {
@@ -309,13 +307,6 @@ func (x *DataLoss) GetOrphanShardIds() []uint64 {
 func (x *DataLoss) GetSuspectTableNumbers() []uint64 {
 	if x != nil {
 		return x.SuspectTableNumbers
-	}
-	return nil
-}
-
-func (x *DataLoss) GetReplacements() []*tidemarkpb.ShardRecovery {
-	if x != nil {
-		return x.Replacements
 	}
 	return nil
 }
@@ -747,13 +738,12 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12%\n" +
 	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12%\n" +
-	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\x99\x02\n" +
+	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\xdf\x01\n" +
 	"\bDataLoss\x12,\n" +
 	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\x12A\n" +
 	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\x12(\n" +
 	"\x10orphan_shard_ids\x18\x03 \x03(\x04R\x0eorphanShardIds\x122\n" +
-	"\x15suspect_table_numbers\x18\x04 \x03(\x04R\x13suspectTableNumbers\x12>\n" +
-	"\freplacements\x18\x05 \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\freplacements\"1\n" +
+	"\x15suspect_table_numbers\x18\x04 \x03(\x04R\x13suspectTableNumbersJ\x04\b\x05\x10\x06\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
@@ -804,31 +794,29 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 
 var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_store_storepb_store_proto_goTypes = []any{
-	(*SnapshotChunk)(nil),            // 0: tidemark.store.v1.SnapshotChunk
-	(*SnapshotReply)(nil),            // 1: tidemark.store.v1.SnapshotReply
-	(*DataLoss)(nil),                 // 2: tidemark.store.v1.DataLoss
-	(*KeySpan)(nil),                  // 3: tidemark.store.v1.KeySpan
-	(*HighestTimestamp)(nil),         // 4: tidemark.store.v1.HighestTimestamp
-	(*VoterReport)(nil),              // 5: tidemark.store.v1.VoterReport
-	(*SkippedSplits)(nil),            // 6: tidemark.store.v1.SkippedSplits
-	(*SkippedSplit)(nil),             // 7: tidemark.store.v1.SkippedSplit
-	(*tidemarkpb.ShardRecovery)(nil), // 8: tidemark.v1.ShardRecovery
-	(*shardpb.RejoinRecord)(nil),     // 9: tidemark.shard.v1.RejoinRecord
-	(*shardpb.SettingVersion)(nil),   // 10: tidemark.shard.v1.SettingVersion
+	(*SnapshotChunk)(nil),          // 0: tidemark.store.v1.SnapshotChunk
+	(*SnapshotReply)(nil),          // 1: tidemark.store.v1.SnapshotReply
+	(*DataLoss)(nil),               // 2: tidemark.store.v1.DataLoss
+	(*KeySpan)(nil),                // 3: tidemark.store.v1.KeySpan
+	(*HighestTimestamp)(nil),       // 4: tidemark.store.v1.HighestTimestamp
+	(*VoterReport)(nil),            // 5: tidemark.store.v1.VoterReport
+	(*SkippedSplits)(nil),          // 6: tidemark.store.v1.SkippedSplits
+	(*SkippedSplit)(nil),           // 7: tidemark.store.v1.SkippedSplit
+	(*shardpb.RejoinRecord)(nil),   // 8: tidemark.shard.v1.RejoinRecord
+	(*shardpb.SettingVersion)(nil), // 9: tidemark.shard.v1.SettingVersion
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	3,  // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
-	8,  // 1: tidemark.store.v1.DataLoss.replacements:type_name -> tidemark.v1.ShardRecovery
-	5,  // 2: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	9,  // 3: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	10, // 4: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
-	7,  // 5: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
-	3,  // 6: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
+	5, // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
+	8, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	9, // 3: tidemark.store.v1.VoterReport.roles_version:type_name -> tidemark.shard.v1.SettingVersion
+	7, // 4: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
+	3, // 5: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
