@@ -36,6 +36,8 @@ Four processes that spin all the time found nothing.
 | `TestCorrectDatabasePassesTwice` | Starvation | A busy checker drops tenants. |
 | `outage`, with the race detector | Starvation | Latency counts from the schedule, so it grows for ever on a machine below the offered rate. |
 | `promotion` | Earlier failures | An election during the setup repeated it, up to five times. A hook now drops the other nodes' vote requests. |
+| `TestMultiGetEnforcesItsLimits`, with the race detector | Starvation | Leaders changed faster than 16 MiB arrived, and the Go client moved each read after 150 ms: 221 moves in one run. It took 168 s alone, and failed after 300 s beside other packages. A read now doubles that delay from its third move on, and three runs alone took 38 to 50 s. |
+| `TestLocalClusterLifecycle` | Reading | Garbage collection ended the reservations of its ports, which another test could take while the nodes were stopped. |
 | The StatefulSet's pods | Reading | Their ports were free between the choice and the start. |
 
 Most sleeps of the scenarios remain, as the least duration of a fault. A wait for a count alone would end early, because a backlog completes in a burst.

@@ -293,12 +293,18 @@ func (cluster *Cluster) choosePorts(count int) ([]int, error) {
 	return ports, nil
 }
 
+// detachedReservations keeps the reservations of the nodes that outlive their Cluster.
+var detachedReservations sync.Map
+
 // reservePort keeps other clusters from choosing port while this one is in use, even when its node
 // is down. The reservation is an abstract Unix socket, which ends with this process.
 func (cluster *Cluster) reservePort(port int) bool {
 	reservation, err := net.Listen("unix", "@tidemark-local-port-"+strconv.Itoa(port))
 	if err == nil {
 		cluster.reservations = append(cluster.reservations, reservation)
+		if cluster.options.IsDetached {
+			detachedReservations.Store(port, reservation)
+		}
 	}
 	return err == nil
 }
