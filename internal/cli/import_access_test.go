@@ -59,6 +59,12 @@ func TestLoadsNeedTheirPermissions(t *testing.T) {
 	own := tenant.runPurgeAndWait("--prefix", "chat/own/")
 	require.Equal(t, importCounts{Loaded: 2}, runJSON[importCounts](tenant, "purge", "undo", own.PurgeID, "--yes"))
 
+	// The receipt that the tenant sees omits the other tenant's key.
+	batch := `{"op": "delete_range", "prefix": "chat/own/"}` + "\n" + `{"op": "delete", "key": "other/secret"}`
+	admin.requireExit(exitSuccess, "batch", writeTestFile(t, batch), "--name", "mixed")
+	require.NotContains(t, tenant.requireExit(exitPermissionDenied, "purge", "undo", "mixed", "--yes").stderr, "secret")
+	require.Equal(t, "committed", runJSON[purgeRecord](admin, "purge", "status", "mixed").State)
+
 	tenant.requireExit(exitSuccess, "import-job", "create", "--prefix", "chat/", "--name", "short")
 	tenant.requireExit(exitPermissionDenied, "import-job", "create", "--prefix", "chat/", "--name", "long", "--expires", "2d")
 	tenant.requireExit(exitPermissionDenied, "import-job", "create", "--prefix", "other/", "--name", "foreign")

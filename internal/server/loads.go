@@ -60,14 +60,14 @@ func (service *loadService) LoadRows(ctx context.Context, request *pb.LoadReques
 }
 
 func (service *loadService) MarkPurgeUndone(ctx context.Context, request *pb.MarkPurgeUndoneRequest) (*pb.MarkPurgeUndoneResponse, error) {
-	receipt, err := service.purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: request.PurgeId})
+	receipt, err := service.purges.findVisibleReceipt(ctx, &pb.GetPurgeRequest{Id: request.PurgeId})
 	if err != nil {
 		return nil, err
 	}
 	server, caller := service.server, getCaller(ctx)
 	equivalent := &pb.Request{Write: &pb.WriteRequest{RangeDeletes: receipt.ListCoveredSpans()}}
-	if denial := service.authorizeRequest(caller, equivalent); denial != nil {
-		return nil, denial
+	if denial := service.authorizeRequest(caller, equivalent); denial != nil { // Its message could name another tenant's key.
+		return nil, pb.NewError(denial.Code, "user %q is not known to have range-delete on all spans and keys of the purge", caller.Name)
 	}
 	undoneIDs, err := callDirectory(ctx, server, func(done func([]string, *pb.Error)) { server.node.Purges.MarkUndone(receipt, done) })
 	if err != nil {

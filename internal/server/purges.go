@@ -72,7 +72,13 @@ func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.
 	progress.RedactOtherHolds(receipt)
 }
 
-func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
+func newReceiptNotFoundError(request *pb.GetPurgeRequest) error {
+	return status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired",
+		request.Id+request.Name)
+}
+
+// findVisibleReceipt returns the receipt that request names, including the keys that the caller may not see.
+func (service *purgeService) findVisibleReceipt(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
 	if _, isWellFormed := shardpb.ParsePurgeID(request.Id); request.Id != "" && !isWellFormed {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id is %.64q, expected a purge ID such as 18f3a9c2d4e5b607-1a2b3c4d", request.Id)
 	}
@@ -84,13 +90,20 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
-	errNotFound := status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired", request.Id+request.Name)
 	if found == nil {
-		return nil, errNotFound
+		return nil, newReceiptNotFoundError(request)
 	}
 	if !service.isReceiptVisible(ctx, found) { // The authorizer's message would reveal the spans.
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"user %q may not read or range-delete all spans of the purge, or has no access to one of its keys", getCaller(ctx).Name)
+	}
+	return found, nil
+}
+
+func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
+	found, err := service.findVisibleReceipt(ctx, request)
+	if err != nil {
+		return nil, err
 	}
 	progress, err := callDirectory(ctx, service.server, service.server.node.Purges.GetProgress)
 	if err != nil {
@@ -101,7 +114,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 		return found, nil
 	}
 	if hasReceipt, err := service.catalog.AddErasureTime(ctx, found, progress); !hasReceipt {
-		return nil, cmp.Or(err, errNotFound)
+		return nil, cmp.Or(err, newReceiptNotFoundError(request))
 	}
 	return found, nil
 }
