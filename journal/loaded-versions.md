@@ -22,6 +22,8 @@ Nothing schedules a compaction only for that: it would write a whole migration a
 
 - The highest cutoff over a key no longer decides. After an undo, it belongs to a tombstone that does not apply, and a later one with a lower cutoff does.
   The cursor then searches the later tombstones alone. The page cache, which compared cutoffs, needed the same search.
+- A cached page assumed that a new first row is newer than its other rows. Once compaction had rewritten a loaded one, retention removed it
+  from storage but not from the page. A model-labelled review found that, and reproduced it on one node in 75 s. The page now tracks the lowest origin.
 - A span summary kept each row under its returned timestamp, at which the undone purge hid it. Its rows now count as loaded at the summary's timestamp.
 - The manifest drops tombstones in batches. A restart brought back one that the index had dropped, and it hid a rewritten row. Recovery now omits those.
 - A table's garbage timestamp counted point deletes, so each erasure would have rewritten the tables of an open job. Format 4 keeps the two apart.

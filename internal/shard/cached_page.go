@@ -21,7 +21,7 @@ import (
 type pageContent struct {
 	// timestamp is zero if there is no content.
 	timestamp hlc.Timestamp
-	// oldestTimestamp is at most timestamp, and at most that of each row.
+	// oldestTimestamp is at most timestamp, and at most the origin of each row.
 	oldestTimestamp hlc.Timestamp
 	data            []byte
 	bounds          []int32
@@ -111,6 +111,7 @@ func (page *pageContent) prependRows(changes *pageBuilder, limit int, reverse bo
 	copy(page.data[start:], changes.encodedRows)
 	page.bounds = slices.Delete(page.bounds, 0, max(page.getRowCount()+count-limit, 0))
 	page.addBounds(changes, start)
+	page.oldestTimestamp = min(page.oldestTimestamp, changes.oldestTimestamp) // A loaded row can have any origin.
 	return true
 }
 

@@ -176,3 +176,30 @@ func TestCachedPageLosesRowsToAWiderRangeDeleteWithTheSameCutoff(t *testing.T) {
 		}
 	}
 }
+
+// After the compaction no table has a loaded version, so only the page's oldestTimestamp shows that the cutoff covers a row.
+func TestCachedPageLosesALoadedRowThatCompactionHasRewritten(t *testing.T) {
+	test := newCacheTest(t, 0, 16<<20)
+	request := &pb.ScanRequest{Span: pb.NewSpan(keyspan.FromPrefix([]byte("0/"))), Reverse: true}
+	requireRowCount := func(expected int) {
+		t.Helper()
+		test.applyLog(firstShardID, test.log.finishEntry(), true)
+		for range 2 {
+			_, actual, err := test.scanBothWays(request, test.log.highest)
+			require.NoError(t, err)
+			require.EqualValues(t, expected, actual.Scan.RowCount)
+		}
+	}
+	const origin = 5
+	test.log.highest = 10
+	test.log.addPut(makeChannelKey(0, 1), []byte("put"))
+	requireRowCount(1)
+	load := &shardpb.Load{FilterTimestamp: uint64(test.log.highest), Rows: []*pb.Row{{Key: makeChannelKey(0, 2), Timestamp: origin}}}
+	test.log.addCommandEntry(&shardpb.Command{Kind: &shardpb.Command_Load{Load: load}})
+	test.log.addAdvanceGC(test.log.highest)
+	requireRowCount(2)
+	test.writeCheckpoint(firstShardID)
+	test.compactShard(firstShardID, 2)
+	test.log.addRangeDelete(makeChannelKey(0, 0), makeChannelKey(0, 3), origin)
+	requireRowCount(1)
+}
