@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -12,6 +14,9 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store/storepb"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -57,7 +62,12 @@ func (scenario *scenario) listUserRequests(user string, firstSequence, timestamp
 		Id: scenario.makeIdentifiedPut(firstSequence+2, 8).Id, RangeDeletes: []*pb.Span{span}, Cutoff: timestamp,
 		Purge: &pb.PurgeOptions{Principal: user},
 	}
+	claim := &pb.WriteRequest{
+		Id: scenario.makeIdentifiedPut(firstSequence+3, 8).Id, RangeDeletes: []*pb.Span{span}, Cutoff: timestamp,
+		Purge: &pb.PurgeOptions{Principal: user, Name: fmt.Sprint("job-", firstSequence), RunId: firstSequence, ClaimsOnly: true},
+	}
 	return []*pb.Request{
+		{Write: claim},
 		{Direct: true, Get: &pb.GetRequest{Key: key, ReadTimestamp: timestamp}},
 		{Direct: true, Get: &pb.GetRequest{Key: key}},
 		{Direct: true, Write: scenario.makeIdentifiedPut(firstSequence, 8)},
@@ -133,6 +143,9 @@ func TestUsersAreServedWithoutTheDirectory(t *testing.T) {
 		scenario.dropShardMessages(identity.DirectoryShardID)
 		scenario.runFor(5 * time.Second)
 		for _, request := range scenario.listUserRequests(tenant.name, 1, scenario.servePut(leader, 8)) {
+			if request.Write.GetPurge().GetClaimsOnly() { // The directory stores the names.
+				continue
+			}
 			require.Nil(scenario.t, scenario.serveForUser(leader, tenant.name, request).Error, request)
 		}
 		require.Nil(scenario.t, scenario.runOnGate(leader, (*access.Gate).ConfirmRoles))
@@ -189,5 +202,83 @@ func TestRaisedLimitsApplyOnANodeThatHasMissedTheirChange(t *testing.T) {
 		scenario.changePurgeSettings(scenario.machines[3], &pb.ChangePurgeSettingsRequest{MaxBytes: 1 << 30, MaxShardCount: 2})
 		require.Nil(scenario.t, scenario.runOnGate(gateway, checkLimits))
 		require.EqualValues(scenario.t, 1, gateway.node.Purges.GetSettings().MaxBytes)
+	})
+}
+
+func TestRevocationWaitsForAnUndecidedCrossShardWrite(t *testing.T) {
+	runUserScenario(t, func(scenario *scenario, tenant *user) {
+		home, write := scenario.machines[1], scenario.makeIdentifiedPut(1, 1)
+		write.Mutations, write.HomePosition = append(write.Mutations, &pb.Mutation{Key: makeKey(8)}), 1
+		hasUndecidedWrite := func() (isFound bool) {
+			require.Nil(scenario.t, scenario.runOnGate(home, func(_ *access.Gate, done func(*pb.Error)) {
+				home.node.Store.ReadState(firstShard, nil, func(state *shard.State, failure *pb.Error) {
+					isFound = failure == nil && len(state.Pending) > 0 && !state.Pending[0].IsDecided()
+					done(failure)
+				})
+			}))
+			return isFound
+		}
+		scenario.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+			return decodeShardRequest(channel, payload).GetCommand().GetPrepare() == nil
+		})
+		home.process.Post(func() {
+			home.node.Serve(&pb.Request{Principal: tenant.name, Direct: true, Write: write}, func(*pb.Response) {})
+		})
+		scenario.runFor(50 * time.Millisecond)
+		require.True(scenario.t, hasUndecidedWrite())
+		require.Nil(scenario.t, scenario.runOnGate(scenario.machines[0], tenant.revokeRole))
+		require.False(scenario.t, hasUndecidedWrite())
+	})
+}
+
+// proposeUnknownRoles makes leader log a version of the roles that no node has, on the shard of key 8.
+func proposeUnknownRoles(leader *machine) *shardpb.SettingVersion {
+	policy := &shardpb.RequestPolicy{RolesVersion: &shardpb.SettingVersion{Sequence: math.MaxUint64}}
+	command := &shardpb.Command{Kind: &shardpb.Command_SetRequestPolicy{SetRequestPolicy: policy}}
+	leader.process.Post(func() { leader.node.Store.Propose(firstShard+1, command, func(shard.Result) {}) })
+	return policy.RolesVersion
+}
+
+func TestDeferredWriteIsCheckedAgainstLaterRoles(t *testing.T) {
+	runUserScenario(t, func(scenario *scenario, tenant *user) {
+		leader, isSplitLogged := scenario.machines[2], false
+		// An unapplied split defers writes.
+		defer scenario.world.AddInterceptor(func(_, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			isSplitLogged = isSplitLogged || channel == transport.ChannelReplica && bytes.Contains(payload, makeKey(9))
+			if to == leader.id && channel == transport.ChannelReplica {
+				return 100 * time.Millisecond, false
+			}
+			return 0, false
+		})()
+		leader.process.Post(func() {
+			leader.node.Store.Split(firstShard+1, [][]byte{makeKey(9)}, []identity.ShardID{100}, func(failure *pb.Error) {
+				require.Nil(scenario.t, failure)
+			})
+		})
+		scenario.stepUntil(func() bool { return isSplitLogged }, "the split is logged")
+		require.ErrorContains(scenario.t, scenario.runOnGate(leader, func(gate *access.Gate, done func(*pb.Error)) {
+			put := &pb.Request{Principal: tenant.name, Direct: true, Write: scenario.makeIdentifiedPut(1, 8)}
+			gate.ServeDirect(put, func(response *pb.Response) { done(response.Error) })
+			proposeUnknownRoles(leader)
+		}), "the roles have changed")
+	})
+}
+
+func TestVoterReportsRolesThatItHasNotApplied(t *testing.T) {
+	runUserScenario(t, func(scenario *scenario, _ *user) {
+		leader, voter := scenario.machines[2], scenario.machines[3]
+		scenario.world.SetFilter(func(from, _ identity.NodeID, channel transport.Channel, _ []byte) bool {
+			return channel != transport.ChannelReplica || from == leader.id
+		})
+		expected := proposeUnknownRoles(leader)
+		scenario.runFor(500 * time.Millisecond)
+		var actual *shardpb.SettingVersion
+		require.Nil(scenario.t, scenario.runOnGate(voter, func(_ *access.Gate, done func(*pb.Error)) {
+			voter.node.Store.PollVoter(firstShard+1, 0, func(report *storepb.VoterReport) {
+				actual = report.GetRolesVersion()
+				done(nil)
+			})
+		}))
+		require.Equal(scenario.t, expected.Sequence, actual.GetSequence())
 	})
 }
