@@ -384,7 +384,7 @@ func (service *service) applyRecord(record *directorypb.Record) {
 	}
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)
-		service.nodesByToken[node.Token] = id
+		service.nodesByToken[node.Token] = max(service.nodesByToken[node.Token], id)
 		service.directory.publishAddress(node)
 		if service.nodes[id] == nil {
 			service.nodes[id] = service.newNodeState(node)

@@ -16,6 +16,10 @@ func (service *service) registerNode(transaction *transaction, request *director
 	}
 	// The index may run ahead of the commit, because a failed write ends the service.
 	id, isRegistered := service.nodesByToken[request.Token]
+	// A recovery excludes a node that has registered but not learned its ID. That node has no data, and gets a new ID.
+	if uint32(id) < transaction.getCluster().FirstSuccessorNodeId && transaction.getNode(id).GetState() == pb.NodeState_NODE_STATE_DESTROYED {
+		isRegistered = false
+	}
 	if !isRegistered && service.getReplicationFactor() == 1 {
 		return &directorypb.ServiceResponse{Error: newInvalidError(
 			"the cluster has replication factor 1, and admits no second node; export its rows, and import them into a new cluster")}
