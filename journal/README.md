@@ -53,6 +53,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A span leaves its parent only once a quorum holds the child](pending-splits.md)
 - [Refuse at the component that would do the damage](failed-applies-and-delayed-moves.md)
 - [Formation with emptied or crashed founders](formation.md)
+- [The replication factor is fixed when a cluster is created](replication-factor.md)
 
 ## Reads
 
@@ -98,6 +99,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 ## Clients
 
 - [The client's batching, failover and memory](client.md)
+- [Clients follow a cluster's successor](client-successors.md)
 - [From the socket to the engine](client-stream.md)
 - [Route probes](route-probes.md)
 - [The Python client](python-client.md)

@@ -43,4 +43,4 @@ In a swap, both halves have the same size, and each step is logged by a majority
 configuration has a current disk that knows the next step, and an election without witnesses needs every voter.
 
 `TestDisksFromEachStepOfAMoveCompleteNoFormerQuorum` copies one of three or two of five disks at each step of a move, moves the shard off all those nodes,
-and cuts them off together. They elect no leader in 60 runs. The simulation also checks the size of both halves of each configuration.
+and cuts them off together. They elect no leader in 60 runs. With every disk an old copy, all 60 runs fail. The simulation also checks the size of both halves of each configuration.

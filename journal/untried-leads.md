@@ -39,7 +39,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Each checkpoint allows one more rewrite that does not fit. | `lsm/reclamation.go` |
 | A floor that was reserved without log budget does not become durable at a later sync, so cutoffs are refused needlessly. | `replica/floor.go` |
 | Python endpoints that answer a probe, but reach no leader, hold an attempt for 10 s instead of 4 s. | `/clients/python/src/tidemark/_connection.py` |
-| The flag that a disk was intact is not carried by a child's reservation or a skipped split. | `replica/small_shards.go` |
 | With `Status.IsVerified` [one sync later](bug-stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/maintenance.go` |
 
