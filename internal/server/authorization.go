@@ -12,7 +12,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/recipient"
-	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -92,9 +91,6 @@ func (server *Server) getRecipient() recipient.Identity {
 func (server *Server) admitCall(ctx context.Context, method string) *pb.Error {
 	if failure := recipient.CheckCall(ctx, server.getRecipient()); failure != nil {
 		return failure
-	}
-	if method == recoverypb.Recovery_Step_FullMethodName { // The roles can be unavailable, and that error would make the node count as missing.
-		return server.admitStartupCall(ctx, method)
 	}
 	return server.admitMethod(ctx, getCaller(ctx), method)
 }

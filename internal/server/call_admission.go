@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -16,6 +17,10 @@ func isDiagnostic(method string) bool {
 
 // AdmitMethod implements Authorizer.
 func (authorizer roleAuthorizer) AdmitMethod(ctx context.Context, caller Caller, method string) *pb.Error {
+	// The roles can be unavailable, and that error would make "tidemark recover" count the node as missing.
+	if method == recoverypb.Recovery_Step_FullMethodName {
+		return authorizer.server.admitStartupCall(ctx, method)
+	}
 	gate, failure := authorizer.gate, authorizer.AuthorizeMethod(caller, method)
 	guard, isGRPC := methodGuards[method]
 	isData := isGRPC && guard.maxUserCallCount == admittedPerRequest // The gate confirms the roles for each request.
