@@ -97,7 +97,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 
 func (server *Server) sampleNode() nodeSample {
 	node, ownID := server.node, server.identity.Load().NodeID
-	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Purges.GetUnheldWatermark(),
+	sample := nodeSample{status: server.describeReplicas(), erasedThrough: server.excludeGivenUpPurges(node.Purges.GetUnheldWatermark()),
 		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()

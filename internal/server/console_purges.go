@@ -28,6 +28,8 @@ type consolePurge struct {
 	CutoffUnixMilliseconds int64  `json:"cutoff_time"`
 	Cutoff                 uint64 `json:"cutoff,string"`
 	IsErased               bool   `json:"is_erased"`
+	// FinalState describes a purge that no longer waits and will not be erased, and is otherwise empty.
+	FinalState string `json:"final_state"`
 	// IsLate is set if the purge was erased after its deadline.
 	IsLate bool `json:"is_late"`
 	// DeadlineFraction is the part of the time from the commit to the erasure deadline that has passed.
@@ -61,8 +63,8 @@ func (console *console) addPurges(ctx context.Context, state *consoleState) erro
 	if err != nil {
 		return err
 	}
-	if erasedThrough > hlc.MinValidTimestamp {
-		state.ErasedThrough = toUnixMilliseconds(uint64(erasedThrough))
+	if reported := server.excludeGivenUpPurges(erasedThrough); reported > hlc.MinValidTimestamp {
+		state.ErasedThrough = toUnixMilliseconds(uint64(reported))
 	}
 	ctx, cancel := context.WithTimeout(ctx, consolePurgeTimeout)
 	defer cancel()
@@ -71,10 +73,11 @@ func (console *console) addPurges(ctx context.Context, state *consoleState) erro
 	readers.Go(func() { state.Seals = server.describeSeals(ctx) })
 	readers.Go(func() { state.Holds = server.describeHolds(ctx) })
 	if recent, err := server.listRecentPurges(ctx, consoleRowCount+1); err == nil && server.addErasureTimes(ctx, recent) == nil {
-		state.RecentPurges = describePurges(recent, consoleRowCount)
+		state.RecentPurges = server.describePurges(recent, consoleRowCount)
 	}
 	if console.overdue.readPage(ctx, server, erasedThrough) == nil {
-		state.OverduePurges = describePurges(console.overdue.purges, consoleRowCount)
+		givenUp, _ := server.getGivenUpPurges() // They are listed before their deadline, since they wait for the operator.
+		state.OverduePurges = server.describePurges(slices.Concat(givenUp, console.overdue.purges), consoleRowCount)
 	}
 	return nil
 }
@@ -133,7 +136,7 @@ func (scan *overdueScan) readPage(ctx context.Context, server *Server, erasedThr
 	purges := slices.DeleteFunc(slices.Concat(scan.purges, page.Purges), func(purge *pb.Purge) bool {
 		purge.Delays = nil
 		progress.DescribeErasure(purge)
-		return purge.State == pb.PurgeState_PURGE_STATE_ERASED || purge.ErasureDeadline > uint64(progress.Now)
+		return purge.State != pb.PurgeState_PURGE_STATE_COMMITTED || purge.ErasureDeadline > uint64(progress.Now)
 	})
 	getRank := func(purge *pb.Purge) float64 {
 		return convertBool(slices.ContainsFunc(purge.Delays, func(delay *pb.ErasureDelay) bool { return delay.HoldName != "" }))
@@ -147,7 +150,7 @@ func (scan *overdueScan) readPage(ctx context.Context, server *Server, erasedThr
 }
 
 // describePurges describes the first limit of purges.
-func describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
+func (server *Server) describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
 	list := &consolePurgeList{HasMore: len(purges) > limit}
 	for _, purge := range purges[:min(len(purges), limit)] {
 		const maxSpanCount = 3
@@ -168,11 +171,25 @@ func describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
 		list.Rows = append(list.Rows, consolePurge{ID: purge.Id, Name: escapeLabel(purge.Name), Spans: strings.Join(spans, "\n"),
 			CommitUnixMilliseconds: toUnixMilliseconds(purge.CommitTimestamp), CutoffUnixMilliseconds: toUnixMilliseconds(purge.Cutoff),
 			Cutoff: purge.Cutoff, IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
+			FinalState:       server.describeFinalState(purge),
 			IsLate:           purge.ErasedTimestamp > purge.ErasureDeadline,
 			DeadlineFraction: float64(age) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
 			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
 	return list
+}
+
+func (server *Server) describeFinalState(purge *pb.Purge) string {
+	switch purge.State {
+	case pb.PurgeState_PURGE_STATE_UNDONE:
+		return "undone: its rows may have been loaded again"
+	case pb.PurgeState_PURGE_STATE_GIVEN_UP:
+		unrepeated, isKnown := server.getGivenUpPurges()
+		if isKnown && !slices.ContainsFunc(unrepeated, func(other *pb.Purge) bool { return other.Id == purge.Id }) {
+			return "given up by a recovery, and repeated by a later purge"
+		}
+	}
+	return ""
 }
 
 func summarizeDelay(delay *pb.ErasureDelay) string {

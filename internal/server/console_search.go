@@ -57,7 +57,7 @@ func (console *console) servePurgeSearch(writer http.ResponseWriter, request *ht
 	}
 	isIdentified := len(purges) > 0 && (purges[0].Name == query || purges[0].Name == strings.TrimSpace(query) ||
 		strings.EqualFold(purges[0].Id, strings.TrimSpace(query)))
-	encoded, err := json.Marshal(consoleSearchResult{describePurges(purges, searchResultCount), isIdentified})
+	encoded, err := json.Marshal(consoleSearchResult{console.server.describePurges(purges, searchResultCount), isIdentified})
 	writeConsoleResponse(writer, encoded, err)
 }
 

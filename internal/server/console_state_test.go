@@ -44,7 +44,7 @@ func TestChartPointCountsMultiGetsAndIsCurrentOnlyAfterAnEarlierSample(t *testin
 }
 
 func TestPurgeDescriptionNamesALateErasureAndARestoredDisk(t *testing.T) {
-	rows := describePurges([]*pb.Purge{
+	rows := new(Server).describePurges([]*pb.Purge{
 		{State: pb.PurgeState_PURGE_STATE_ERASED, ErasureDeadline: 10, ErasedTimestamp: 10},
 		{State: pb.PurgeState_PURGE_STATE_ERASED, ErasureDeadline: 10, ErasedTimestamp: 11},
 		{ErasureDeadline: 10, Delays: []*pb.ErasureDelay{{Reason: pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, NodeIds: []uint32{4}}}},

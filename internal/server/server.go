@@ -87,6 +87,8 @@ type Server struct {
 	calls                             *callLimiter
 	unflushed                         connectionQueue
 	metrics                           *metrics
+	// givenUpPurges is nil until watchGivenUpPurges has listed them.
+	givenUpPurges atomic.Pointer[[]*pb.Purge]
 }
 
 // minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
@@ -224,6 +226,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	}
 	go server.exchangeAddresses(ctx)
 	go server.announceCluster(ctx)
+	go server.watchGivenUpPurges(ctx)
 	<-ctx.Done()
 	if err := context.Cause(ctx); errors.Is(err, errRestart) {
 		return cmp.Or(server.closeNode(), err)

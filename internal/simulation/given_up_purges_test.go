@@ -17,12 +17,17 @@ import (
 
 // runGivenUpPurgeScenario moves the shard of the key lostIndex to five other nodes than the directory's. The function
 // that script gets runs operations, and then recovers that shard without them. keptIndex is a key of the other shard.
-func runGivenUpPurgeScenario(t *testing.T, script func(scenario *scenario, gateway *machine, lostIndex, keptIndex int, giveUp func(operations func()))) {
+func runGivenUpPurgeScenario(t *testing.T, script func(scenario *scenario, gateway *machine, lostIndex, keptIndex int, giveUp func(operations func())),
+	configure ...func(*parameters),
+) {
 	t.Parallel()
 	for _, indexes := range [][2]int{{1, 8}, {8, 1}} {
 		t.Run(fmt.Sprint("key ", indexes[0]), func(t *testing.T) {
 			scenario := startScenario(t, 1, func(parameters *parameters) {
 				parameters.machineCount, parameters.shardCount, parameters.givesUpEntries = 2*founderCount, 2, true
+				for _, apply := range configure {
+					apply(parameters)
+				}
 			})
 			gateway, others := scenario.machines[0], scenario.machines[founderCount:]
 			getShard := func() *pb.ShardDescriptor { return gateway.node.Routes.Find(makeKey(indexes[0])).Shard }

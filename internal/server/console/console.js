@@ -212,6 +212,7 @@ function renderNodes(nodes) {
 
 /** @param {Row} purge */
 function describeErasure(purge) {
+  if (purge.final_state) return createElement("span", "warning", `●\u00a0${purge.final_state}`);
   if (purge.is_erased && purge.is_late) return createElement("span", "warning", "●\u00a0purged rows erased from every disk, after the deadline");
   if (purge.is_erased) return createElement("span", "good", "●\u00a0purged rows erased from every disk");
   const progress = Object.assign(document.createElement("progress"),

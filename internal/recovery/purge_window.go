@@ -1,0 +1,26 @@
+package recovery
+
+import (
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// PurgeWindow selects the purges that overlap Span and have a commit timestamp in (After, Through].
+type PurgeWindow struct {
+	Span           keyspan.Span
+	After, Through uint64
+}
+
+// ListPurgeWindows returns windows, which may overlap, that include every purge for which FindGivingUp returns a shard.
+func (history History) ListPurgeWindows() (windows []PurgeWindow) {
+	for _, plan := range history {
+		common := PurgeWindow{After: plan.StartTimestamp, Through: plan.StartTimestamp}
+		for _, shard := range plan.Shards[1:] {
+			common.After = min(common.After, shard.KeptThrough)
+			if len(shard.UnresolvedPurges) > 0 || len(shard.Shard.Lineage) > 0 {
+				windows = append(windows, PurgeWindow{Span: shard.Shard.GetKeySpan(), Through: shard.KeptThrough})
+			}
+		}
+		windows = append(windows, common)
+	}
+	return windows
+}
