@@ -39,6 +39,9 @@ func (batch *Batch) SetCutoff(cutoff Timestamp) {
 		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0; omit SetCutoff for the default cutoff")
 	}
 	batch.cutoff = cutoff
+	if cutoff == pb.AmbiguousCutoff {
+		batch.getPurge().IsCutoffExact = true
+	}
 }
 
 // SetRetention makes the range deletes remove the rows that were last written at least retention ago, by this

@@ -34,6 +34,19 @@ func (request *WriteRequest) RequireCutoff() *Error {
 		"unless that arrives over %v after the purge began", DefaultCutoffTimeout)
 }
 
+// AmbiguousCutoff is 2020-01-01T00:00:00Z. Clients from before loads send it for every earlier time too, because no row was older.
+const AmbiguousCutoff = 1_577_836_800_000_000_000
+
+// RequireExactCutoff returns an INVALID_ARGUMENT error if a caller's cutoff may be higher than it intends, and so
+// remove loaded rows too early. request may be nil.
+func (request *WriteRequest) RequireExactCutoff() *Error {
+	if request.GetCutoff() != AmbiguousCutoff || request.Purge.GetIsCutoffExact() {
+		return nil
+	}
+	return newInvalidError("cutoff is %d (2020-01-01), which earlier clients send for every earlier time, so it could remove "+
+		"imported rows too early; upgrade the client, or set purge.is_cutoff_exact", request.Cutoff)
+}
+
 // ShortenCutoffTimeout subtracts elapsed, the time since the request's arrival, from the timeout of a GetTimestamp.
 func (request *Request) ShortenCutoffTimeout(elapsed time.Duration) {
 	if cutoff := request.GetTimestamp; cutoff != nil {

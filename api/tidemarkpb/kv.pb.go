@@ -853,6 +853,8 @@ type PurgeOptions struct {
 	ReleasesClaim bool `protobuf:"varint,15,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
 	// For a named write: a random number that all requests of one run share. A run frees only its own claim.
 	RunId uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Required with the cutoff 2020-01-01T00:00:00Z, which earlier clients also send for every earlier time.
+	IsCutoffExact bool `protobuf:"varint,17,opt,name=is_cutoff_exact,json=isCutoffExact,proto3" json:"is_cutoff_exact,omitempty"`
 	// The receipt lists the write's point deletes. The server sets it; only log entries of format versions 1 to 5 lack it.
 	ListsKeys bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
 	// With seal: the seal's name, which is the purge's. Empty stands for the purge's ID. Only nodes set it.
@@ -973,6 +975,13 @@ func (x *PurgeOptions) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *PurgeOptions) GetIsCutoffExact() bool {
+	if x != nil {
+		return x.IsCutoffExact
+	}
+	return false
 }
 
 func (x *PurgeOptions) GetListsKeys() bool {
@@ -2861,7 +2870,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xfc\x03\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xa4\x04\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2878,7 +2887,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\vkeeps_claim\x18\x0e \x01(\bR\n" +
 	"keepsClaim\x12%\n" +
 	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\x12\x15\n" +
-	"\x06run_id\x18\x10 \x01(\x06R\x05runId\x12\x1d\n" +
+	"\x06run_id\x18\x10 \x01(\x06R\x05runId\x12&\n" +
+	"\x0fis_cutoff_exact\x18\x11 \x01(\bR\risCutoffExact\x12\x1d\n" +
 	"\n" +
 	"lists_keys\x18\x14 \x01(\bR\tlistsKeys\x12 \n" +
 	"\tseal_name\x18\x1e \x01(\tH\x00R\bsealName\x88\x01\x01B\f\n" +

@@ -26,3 +26,23 @@ func TestImportOfAnEarlierReleaseIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "use Loads.LoadRows")
 	runner.requireRows("a/")
 }
+
+// The clients of 0e3393e send this write for ten years of retention.
+func TestRaisedCutoffOfAnEarlierReleaseIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	runner.requireImport(importCounts{Loaded: 1}, writeTestFile(t, `{"key": "a/1", "value": "v", "timestamp": "2019-12-01T00:00:00Z"}`))
+	channel, err := recipient.NewChannel(cluster.Nodes[0].Address, nil)
+	require.NoError(t, err)
+	defer channel.Close()
+	_, err = pb.NewKeyValueClient(channel).Write(t.Context(), &pb.WriteRequest{
+		RangeDeletes: []*pb.Span{{Start: []byte("a/"), End: []byte("a0")}}, Cutoff: pb.AmbiguousCutoff,
+	})
+	require.ErrorContains(t, err, "upgrade the client")
+	runner.requireRows("a/", "a/1=v")
+
+	runner.runPurgeAndWait("--prefix", "a/", "--cutoff", "2020-01-01T00:00:00Z")
+	runner.requireRows("a/")
+	runner.runPurgeAndWait("--prefix", "a/", "--cutoff", "2020-01-01T00:00:00Z", "--name", "retention")
+}

@@ -94,7 +94,8 @@ func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, dea
 // admitRequest validates request, records its caller, and charges it unless reserveMemory has. It takes over
 // reservedBytes. Unless it returns an error, the caller releases chargedBytes once the request is answered.
 func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedBytes int64) (chargedBytes int64, failure *pb.Error) {
-	if failure = cmp.Or(request.Validate(), request.Write.RequireCutoff(), server.checkDirectReplica(request)); failure != nil {
+	failure = cmp.Or(request.Validate(), request.Write.RequireCutoff(), request.Write.RequireExactCutoff(), server.checkDirectReplica(request))
+	if failure != nil {
 		server.releaseRequest(reservedBytes)
 		return 0, failure
 	}

@@ -215,5 +215,6 @@ def test_retention_that_reaches_before_2020_removes_nothing(client: Client) -> N
     client.put(b"long-retention/1", b"")
     result = client.delete_range(span, cutoff=datetime(2010, 1, 1, tzinfo=UTC))
     assert (result.cutoff, client.count_rows(span)) == (datetime(2010, 1, 1, tzinfo=UTC).timestamp() * 10**9, 1)
+    assert client.delete_range(span, cutoff=datetime(2020, 1, 1, tzinfo=UTC)).cutoff == 1_577_836_800 * 10**9
     with pytest.raises(tidemark.InvalidArgumentError):
         client.delete_range(span, cutoff=datetime(1970, 1, 1, tzinfo=UTC))

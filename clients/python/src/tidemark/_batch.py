@@ -7,6 +7,9 @@ from tidemark._errors import InvalidArgumentError
 from tidemark._types import Key, Span, check_text, check_type, encode_key, encode_span, encode_timestamp
 from tidemark.proto import kv_pb2
 
+# The start of 2020, which earlier clients send for every earlier time too.
+_AMBIGUOUS_CUTOFF = 1_577_836_800 * 10**9
+
 
 class Batch:
     """Puts, point deletes and range deletes on any shards, applied atomically. A key may appear once. Not thread-safe."""
@@ -32,6 +35,8 @@ class Batch:
     def set_cutoff(self, cutoff: int | datetime) -> Self:
         """Replace the default cutoff, which covers every write acknowledged before Client.write is called."""
         self._request.cutoff = encode_timestamp("cutoff", cutoff)
+        if self._request.cutoff == _AMBIGUOUS_CUTOFF:
+            self._request.purge.is_cutoff_exact = True
         return self
 
     def set_purge_name(self, name: str) -> Self:

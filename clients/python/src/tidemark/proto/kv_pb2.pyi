@@ -165,7 +165,7 @@ class SealChange(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "lists_keys", "seal_name")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "is_cutoff_exact", "lists_keys", "seal_name")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -178,6 +178,7 @@ class PurgeOptions(_message.Message):
     KEEPS_CLAIM_FIELD_NUMBER: _ClassVar[int]
     RELEASES_CLAIM_FIELD_NUMBER: _ClassVar[int]
     RUN_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_CUTOFF_EXACT_FIELD_NUMBER: _ClassVar[int]
     LISTS_KEYS_FIELD_NUMBER: _ClassVar[int]
     SEAL_NAME_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -192,9 +193,10 @@ class PurgeOptions(_message.Message):
     keeps_claim: bool
     releases_claim: bool
     run_id: int
+    is_cutoff_exact: bool
     lists_keys: bool
     seal_name: str
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., lists_keys: bool = ..., seal_name: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., is_cutoff_exact: bool = ..., lists_keys: bool = ..., seal_name: _Optional[str] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")
