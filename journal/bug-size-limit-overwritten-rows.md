@@ -22,3 +22,8 @@ error names `--allow-large`. If fewer than 16 pages ran in that time, the worker
 `TestSizeCheckRefusesAPurgeThatItCannotDecide` in `internal/simulation`.
 
 **Cost:** One comparison for each index record that a sample passes. A table of more than twice the limit gets a larger sample than before.
+
+**Loaded rows.** Any replica that had reached the cutoff could measure, which loads made wrong: they add rows below an old cutoff. A model tester paused a
+leader, imported 30 MB, and sent the purge to the resumed node. It passed a limit of 10 MiB in one of three runs. The leader now measures the stored bytes after a read index,
+and a replica estimates only once it has that leader's applied index. Leaving the estimate to the leader alone failed the test of an unresolved cross-shard write.
+The test is `TestSizeCheckCountsALoadThatAFormerLeaderHasMissed`.

@@ -31,6 +31,8 @@ var measureMethod = rpc.NewMethod[purgepb.MeasureRequest, purgepb.MeasureRespons
 type shardPart struct {
 	route *pb.Route
 	spans []*pb.Span
+	// appliedIndex is the leader's, from the measurement of the stored bytes.
+	appliedIndex uint64
 }
 
 // limitCheck is one call of CheckLimits.
@@ -38,6 +40,8 @@ type limitCheck struct {
 	service *Service
 	spans   []*pb.Span
 	cutoff  hlc.Timestamp
+	// isRepeated is set once a measurement has found no leader.
+	isRepeated bool
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
@@ -60,8 +64,8 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 	})
 }
 
-// checkParts reads the limits and the stored sizes concurrently. A replica that is behind can measure the rows below an
-// old cutoff, but hides a later split or limit. Only the leaders' routes and limits count.
+// checkParts reads the limits and the stored sizes from the leaders, concurrently. Only the read of the limits waits for an
+// election, so a failed measurement is repeated once, with the routes that this read has found.
 func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 	if failure := check.checkShardCount(parts); failure != nil {
 		done(failure)
@@ -79,13 +83,19 @@ func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 		case failure != nil:
 			remainingCount = 0
 			done(failure)
-		case remainingCount == 0:
+		case remainingCount > 0:
+		case stored.Error == nil:
 			check.checkSize(parts, stored.ByteCount, done)
+		case stored.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE && !check.isRepeated:
+			check.isRepeated = true
+			check.checkParts(check.service.divideByShard(check.spans), done)
+		default:
+			done(stored.Error)
 		}
 	}
 	check.service.measureParts(parts, check.cutoff, 0, func(response *purgepb.MeasureResponse) {
 		stored = response
-		finishStep(stored.Error)
+		finishStep(nil)
 	})
 	check.service.confirmLimits(check.spans, finishStep)
 }
@@ -155,10 +165,10 @@ func (service *Service) divideByShard(spans []*pb.Span) (parts []shardPart) {
 	return parts
 }
 
-// measureParts adds up one replica's answer for each part.
+// measureParts adds up one replica's answer for each part, and raises the part's appliedIndex.
 func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(*purgepb.MeasureResponse)) {
 	total, remainingCount := new(purgepb.MeasureResponse), len(parts)
-	for _, part := range parts {
+	for index, part := range parts {
 		candidates := []identity.NodeID{identity.NodeID(part.route.LeaderNodeId)}
 		for _, replica := range part.route.Shard.Replicas {
 			if replica.IsVoter() && replica.GetNode() != candidates[0] {
@@ -168,8 +178,11 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 		if candidates[0] == 0 {
 			candidates = candidates[1:]
 		}
-		request := &purgepb.MeasureRequest{ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes}
+		request := &purgepb.MeasureRequest{
+			ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes, MinAppliedIndex: part.appliedIndex,
+		}
 		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
+			parts[index].appliedIndex = max(part.appliedIndex, response.AppliedIndex)
 			total.ByteCount += response.ByteCount
 			total.PreparedByteCount += response.PreparedByteCount
 			total.Error = cmp.Or(response.Error, total.Error)
@@ -210,13 +223,16 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split")
 			failure.Routes = []*pb.Route{options.Store.GetRoute(shardID)}
 		}
+		if failure == nil && machine.GetState().AppliedIndex < request.MinAppliedIndex {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not applied entry %d", options.NodeID, request.MinAppliedIndex)
+		}
 		if failure != nil {
 			respond(&purgepb.MeasureResponse{Error: failure})
 			return
 		}
 		if request.LimitBytes == 0 {
 			byteCount := machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)
-			respond(&purgepb.MeasureResponse{ByteCount: byteCount})
+			respond(&purgepb.MeasureResponse{ByteCount: byteCount, AppliedIndex: machine.GetState().AppliedIndex})
 			return
 		}
 		preparedBytes := sumPreparedPuts(machine, request.Spans, cutoff)
@@ -224,11 +240,18 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			respond(&purgepb.MeasureResponse{Error: failure, ByteCount: byteCount, PreparedByteCount: preparedBytes})
 		})
 	}
-	if request.LimitBytes == 0 { // The upper bound includes prepared writes, so it does not wait for them.
-		options.Store.WaitForCutoff(shardID, cutoff, measure)
-	} else {
+	if request.LimitBytes > 0 {
 		options.Store.WaitForTimestamp(shardID, hull, cutoff, measure)
+		return
 	}
+	// Reaching the cutoff does not suffice: a later entry can load rows below it.
+	options.Store.ReadState(shardID, nil, func(_ *shard.State, failure *pb.Error) {
+		if failure != nil {
+			measure(nil, failure)
+		} else { // The upper bound includes prepared writes, so it does not wait for them.
+			options.Store.WaitForCutoff(shardID, cutoff, measure)
+		}
+	})
 }
 
 // sumPreparedPuts returns the size of the puts in spans, which are sorted and disjoint, that were prepared at or below through.
