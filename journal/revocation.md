@@ -64,7 +64,8 @@ That extrapolates to 4 s for a revocation at 100,000 shards. Clusters of one and
 
 What it costs: a user's read at a timestamp, and its purge, make one more round trip through the leader; that was not measured. A node that no quorum
 vouches for still answers route probes and diagnostics, because outages need them. The simulation found the probes, and now exempts them.
-A revocation cannot wait for an administration call on a node that may be dead, so one that was admitted earlier may finish.
+A revocation cannot wait for an administration call on a node that may be dead, so the directory compares the version of the roles when it accepts
+the call. The first version did that only for calls with a fence, so a split, pre-split, `upgrade finalize` or `recover finish` could begin after the revocation.
 
 ## Held rows
 

@@ -44,3 +44,25 @@ func TestRoleChangeInProgressDoesNotUndoTheRevocationOfItsCaller(t *testing.T) {
 		require.Equal(t, codes.PermissionDenied, status.Code(err), err)
 	}
 }
+
+func TestAdministrationSucceedsWhileOtherRolesChange(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	cluster.requireExit(exitSuccess, "role", "assign", "admin", "app")
+	connection, err := grpc.NewClient(cluster.Nodes[4].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))))
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, prefix := range []string{"a/", "b/", "c/"} {
+		exitCodes := make(chan int, 1)
+		go func() {
+			exitCodes <- cluster.runWithInput("", "role", "grant", "other", "read", "--prefix", prefix).exitCode
+		}()
+		cluster.requireExit(exitSuccess, "shard", "split", prefix, "--user", "app")
+		require.Equal(t, exitSuccess, <-exitCodes)
+	}
+	progress, err := pb.NewFleetClient(connection).PreSplit(t.Context(), &pb.PreSplitRequest{Keys: [][]byte{[]byte("x"), []byte("y")}})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, progress.RemainingKeyCount)
+	_, err = pb.NewAdminClient(connection).FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: 1})
+	require.NoError(t, err)
+}

@@ -258,7 +258,7 @@ func (cluster *testCluster) preSplit(shardCount int) time.Duration {
 	}
 	return cluster.waitUntil("the pre-split is complete", 2*time.Minute, func() bool {
 		via := cluster.getLiveNode()
-		progress, failure := await(cluster, via, func(done func(*pb.PreSplitResponse, *pb.Error)) { via.Directory.PreSplit(keys, done) })
+		progress, failure := await(cluster, via, func(done func(*pb.PreSplitResponse, *pb.Error)) { via.Directory.PreSplit(keys, nil, done) })
 		return failure == nil && progress.RemainingKeyCount+progress.MovingShardCount+progress.LaggingNodeCount == 0
 	})
 }

@@ -22,6 +22,17 @@ const maxFenceLogLength = 2048
 // Change identifies one change of one object.
 type Change = directorypb.Change
 
+// NewRolesCheck returns a change without a token, which the service only checks against the current roles. It is for an
+// operation that no later one reverses. It is nil if rolesSequence is zero.
+func NewRolesCheck(rolesSequence uint64) *Change {
+	if rolesSequence == 0 {
+		return nil
+	}
+	return &Change{Fence: &pb.Fence{RolesSequence: rolesSequence}}
+}
+
+func isRolesCheck(fence *pb.Fence) bool { return fence.Token == 0 && fence.RolesSequence != 0 }
+
 // changeState is a node's state for the changes that it sends or executes.
 type changeState struct {
 	// localTokens has the highest token of each object whose changes this process executes in memory.
@@ -117,26 +128,37 @@ func (service *service) submitChange(change *Change, apply func(*transaction) *p
 	}})
 }
 
-// submitMove starts a move once its change is logged. A move is not stored, so a repeated change starts it again.
-func (service *service) submitMove(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
-	service.submitChange(request.Change, func(*transaction) *pb.Error { return nil }, func(response *directorypb.ServiceResponse) {
+// submitJob calls start once change is logged. A move or pre-split is not stored, so a repeated change starts it again.
+func (service *service) submitJob(change *Change, start func() *directorypb.ServiceResponse, respond func(*directorypb.ServiceResponse)) {
+	service.submitChange(change, func(*transaction) *pb.Error { return nil }, func(response *directorypb.ServiceResponse) {
 		switch {
 		case !service.isServing():
 			response = &directorypb.ServiceResponse{Redirect: service.directory.GetSeed()}
 		case response.Error != nil || response.Redirect != nil:
 		case response.IsSuperseded:
-			response.Error = newSupersededError(request.Change.Object)
+			response.Error = newSupersededError(change.Object)
 		default:
-			response.Error = service.mover.moveReplica(request.MoveReplica)
+			started := start()
+			response.Error, response.PreSplit = started.Error, started.PreSplit
 		}
 		respond(response)
 	})
+}
+
+func (transaction *transaction) checkRoles(fence *pb.Fence) *pb.Error {
+	if fence.RolesSequence == 0 || transaction.get(getSettingKey(security.RolesSetting)).GetSequence() <= fence.RolesSequence {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the roles have changed since the call was authorized")
 }
 
 func (transaction *transaction) checkChange(change *Change) *directorypb.ServiceResponse {
 	response, fence := &directorypb.ServiceResponse{}, change.GetFence()
 	if fence == nil {
 		return response
+	}
+	if isRolesCheck(fence) {
+		return &directorypb.ServiceResponse{Error: transaction.checkRoles(fence)}
 	}
 	log := transaction.get(recordKey{kind: kindFences}).GetFences()
 	objectHash, barrierHash, isBehindBarrier := xxhash.Sum64String(change.Object), xxhash.Sum64String(change.BarrierObject), false
@@ -159,15 +181,15 @@ func (transaction *transaction) checkChange(change *Change) *directorypb.Service
 			"%d changes are later than the fence, so it is unknown whether this change of %s was applied", maxFenceLogLength, change.Object)
 	case response.IsSuperseded || isBehindBarrier:
 		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "%s has a change that is later than the fence", change.Object)
-	case fence.RolesSequence != 0 && transaction.get(getSettingKey(security.RolesSetting)).GetSequence() > fence.RolesSequence:
-		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the roles have changed since the call was authorized")
+	default:
+		response.Error = transaction.checkRoles(fence)
 	}
 	return response
 }
 
 func (transaction *transaction) recordChange(change *Change) {
 	fence, key := change.GetFence(), recordKey{kind: kindFences}
-	if fence == nil {
+	if fence == nil || isRolesCheck(fence) {
 		return
 	}
 	if transaction.records[key] == nil {

@@ -44,9 +44,9 @@ func (directory *Directory) changeRecords(request *directorypb.ServiceRequest, d
 }
 
 // FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless every
-// node supports version.
-func (directory *Directory) FinalizeVersion(version uint32, done func(*pb.Error)) {
-	directory.changeRecords(&directorypb.ServiceRequest{FinalizeVersion: version}, done)
+// node supports version. rolesCheck is nil or a result of NewRolesCheck, here and in the other operations.
+func (directory *Directory) FinalizeVersion(version uint32, rolesCheck *Change, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{FinalizeVersion: version, Change: rolesCheck}, done)
 }
 
 // SetNodeState begins or cancels the removal of a node, or declares its disk destroyed.
@@ -64,8 +64,8 @@ func (directory *Directory) MoveReplica(request *pb.MoveReplicaRequest, done fun
 
 // PreSplit starts or continues to split at keys, which are sorted and distinct, and to spread the
 // new shards over the nodes. Call it with the same keys until no work remains.
-func (directory *Directory) PreSplit(keys [][]byte, done func(*pb.PreSplitResponse, *pb.Error)) {
-	request := &directorypb.ServiceRequest{PreSplit: &pb.PreSplitRequest{Keys: keys}}
+func (directory *Directory) PreSplit(keys [][]byte, rolesCheck *Change, done func(*pb.PreSplitResponse, *pb.Error)) {
+	request := &directorypb.ServiceRequest{PreSplit: &pb.PreSplitRequest{Keys: keys}, Change: rolesCheck}
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) { done(response.PreSplit, response.Error) })
 }
 
@@ -146,12 +146,17 @@ func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
 
 // SplitShard makes key the first key of a shard.
 func (directory *Directory) SplitShard(key []byte, done func(*pb.Error)) {
+	directory.SplitShardForUser(key, nil, done)
+}
+
+// SplitShardForUser is SplitShard for a leader that first passes rolesCheck.
+func (directory *Directory) SplitShardForUser(key []byte, rolesCheck *Change, done func(*pb.Error)) {
 	directory.orderLeader(func() (*pb.Route, *directorypb.ShardOrder) {
 		route := directory.options.Routes.Find(key)
 		if route != nil && bytes.Equal(route.Shard.Start, key) {
 			return route, nil
 		}
-		return route, &directorypb.ShardOrder{SplitKeys: [][]byte{key}}
+		return route, &directorypb.ShardOrder{SplitKeys: [][]byte{key}, Fence: rolesCheck.GetFence()}
 	}, done)
 }
 

@@ -66,6 +66,14 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "not the leader")
 	case route.Shard.Generation != order.Generation:
 		refuse(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the descriptor has changed")
+	case order.Fence != nil && len(order.SplitKeys) > 0:
+		directory.RecordChange(&Change{Fence: order.Fence}, func(failure *pb.Error) {
+			if failure != nil {
+				done(failure)
+				return
+			}
+			directory.executeOrder(&directorypb.ShardOrder{ShardId: order.ShardId, Generation: order.Generation, SplitKeys: order.SplitKeys}, done)
+		})
 	case order.Fence != nil:
 		change := &Change{Fence: order.Fence, Object: fmt.Sprintf("the leadership of shard %d", shardID)}
 		directory.admitLocalChange(change, func(failure *pb.Error) {

@@ -138,7 +138,7 @@ func TestVersionIsFinalizedOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	cluster := newTestCluster(t, 5, directory.Tuning{})
 	finalize := func(version uint32) *pb.Error {
 		cluster.world.RunFor(3 * time.Second)
-		return cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.FinalizeVersion(version, done) })
+		return cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.FinalizeVersion(version, nil, done) })
 	}
 	for _, target := range cluster.nodes {
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, finalize(2).GetCode())

@@ -164,7 +164,7 @@ func TestErasureWaitsForANodeThatNoRunningNodeKnows(t *testing.T) {
 	cluster.world.RunFor(3 * erasureDeadline)
 	require.False(t, isErased(), "the erasure watermark ignores node 6")
 
-	require.Nil(t, cluster.run(via, (*directory.Directory).FinishRecovery))
+	require.Nil(t, cluster.run(via, func(agent *directory.Directory, done func(*pb.Error)) { agent.FinishRecovery(nil, done) }))
 	cluster.waitUntil("the erasure", erasureDeadline, isErased)
 }
 

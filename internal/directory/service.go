@@ -259,10 +259,16 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		submit(func(transaction *transaction) *pb.Error {
 			return transaction.finishRecovery(service.options.Recoveries)
 		})
-	case request.PreSplit != nil:
+	case request.PreSplit != nil && request.Change == nil:
 		respond(service.mover.handlePreSplit(request.PreSplit.Keys))
+	case request.PreSplit != nil:
+		service.submitJob(request.Change, func() *directorypb.ServiceResponse {
+			return service.mover.handlePreSplit(request.PreSplit.Keys)
+		}, respond)
 	case request.MoveReplica != nil:
-		service.submitMove(request, respond)
+		service.submitJob(request.Change, func() *directorypb.ServiceResponse {
+			return &directorypb.ServiceResponse{Error: service.mover.moveReplica(request.MoveReplica)}
+		}, respond)
 	case request.ListSummaries:
 		respond(service.listSummaries())
 	case request.GetErasureEvidence:

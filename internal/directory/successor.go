@@ -31,8 +31,8 @@ func (catalog *catalog) isRecoveryUnfinished(recoveries recovery.History) bool {
 }
 
 // FinishRecovery records the operator's statement that no disk of a predecessor exists, and that its interrupted purges are settled.
-func (directory *Directory) FinishRecovery(done func(*pb.Error)) {
-	directory.changeRecords(&directorypb.ServiceRequest{FinishRecovery: true}, done)
+func (directory *Directory) FinishRecovery(rolesCheck *Change, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{FinishRecovery: true, Change: rolesCheck}, done)
 }
 
 func (transaction *transaction) finishRecovery(recoveries recovery.History) *pb.Error {

@@ -60,9 +60,12 @@ func (service *adminService) FinalizeVersion(ctx context.Context, request *pb.Fi
 	if request.Version == 0 {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "version is 0, expected at least 1")
 	}
-	return callOnLoop(ctx, service.server, func(done func(*pb.FinalizeVersionResponse, *pb.Error)) {
-		service.server.node.Directory.FinalizeVersion(request.Version, func(failure *pb.Error) { done(&pb.FinalizeVersionResponse{}, failure) })
-	})
+	return callWithRolesCheck(ctx, service.server, pb.Admin_FinalizeVersion_FullMethodName,
+		func(rolesCheck *directory.Change, done func(*pb.FinalizeVersionResponse, *pb.Error)) {
+			service.server.node.Directory.FinalizeVersion(request.Version, rolesCheck, func(failure *pb.Error) {
+				done(&pb.FinalizeVersionResponse{}, failure)
+			})
+		})
 }
 
 // nodeReply is one node's answer to callEveryNode.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -47,11 +48,9 @@ func (server *Server) interceptChange(ctx context.Context, request any, info *gr
 	return server.runChange(ctx, request, *field, info.FullMethod, handle)
 }
 
-// runChange runs a copy of request under fence. The directory refuses it unless the roles that authorized it are current,
-// so it cannot follow its caller's revocation. After any other change of the roles, it is authorized and run again.
+// runChange runs a copy of request under fence.
 func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fence, method string, handle grpc.UnaryHandler) (any, error) {
-	caller, gate := getCaller(ctx), server.node.Access
-	for {
+	return runUnderCurrentRoles(ctx, server, method, func(rolesSequence uint64) (any, error) {
 		attempt := proto.Clone(request.(proto.Message))
 		field, _ := pb.FindFenceField(attempt)
 		*field = nil
@@ -59,12 +58,33 @@ func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fenc
 		if err != nil {
 			return nil, err
 		}
+		requestHash := uint32(xxhash.Sum64String(method + getCaller(ctx).Name + string(encoded)))
+		*field = &pb.Fence{Token: fence.Token, RequestHash: requestHash, RolesSequence: rolesSequence}
+		return handle(ctx, attempt)
+	})
+}
+
+// callWithRolesCheck is callOnLoop for a change whose request has no fence.
+func callWithRolesCheck[Response any](ctx context.Context, server *Server, method string,
+	start func(rolesCheck *directory.Change, done func(Response, *pb.Error)),
+) (Response, error) {
+	return runUnderCurrentRoles(ctx, server, method, func(rolesSequence uint64) (Response, error) {
+		return callOnLoop(ctx, server, func(done func(Response, *pb.Error)) { start(directory.NewRolesCheck(rolesSequence), done) })
+	})
+}
+
+// runUnderCurrentRoles authorizes method and calls run. The directory refuses its change unless rolesSequence is current,
+// so it cannot follow its caller's revocation. After any other change of the roles, it is authorized and run again.
+func runUnderCurrentRoles[Response any](ctx context.Context, server *Server, method string,
+	run func(rolesSequence uint64) (Response, error),
+) (empty Response, _ error) {
+	caller, gate := getCaller(ctx), server.node.Access
+	for {
 		rolesSequence := gate.GetRolesSequence(caller.Name)
-		*field = &pb.Fence{Token: fence.Token, RequestHash: uint32(xxhash.Sum64String(method + caller.Name + string(encoded))), RolesSequence: rolesSequence}
 		if denial := server.authorizeMethod(caller, method); denial != nil {
-			return nil, denial
+			return empty, denial
 		}
-		response, err := handle(ctx, attempt)
+		response, err := run(rolesSequence)
 		if rolesSequence == 0 || pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			return response, err
 		}
@@ -74,9 +94,9 @@ func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fenc
 			})
 		})
 		if syncErr != nil {
-			return nil, syncErr
+			return empty, syncErr
 		} else if !hasChanged {
-			return nil, err
+			return empty, err
 		}
 	}
 }

@@ -89,7 +89,10 @@ func (service *fleetService) SplitShard(ctx context.Context, request *pb.SplitSh
 	if failure := validateSplitKeys(request.Key); failure != nil {
 		return nil, failure
 	}
-	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.SplitShard(request.Key, done) })
+	return callWithRolesCheck(ctx, service.server, pb.Fleet_SplitShard_FullMethodName,
+		func(rolesCheck *directory.Change, done func(*pb.FleetResponse, *pb.Error)) {
+			service.directory.SplitShardForUser(request.Key, rolesCheck, func(failure *pb.Error) { done(&pb.FleetResponse{}, failure) })
+		})
 }
 
 func (service *fleetService) PreSplit(ctx context.Context, request *pb.PreSplitRequest) (*pb.PreSplitResponse, error) {
@@ -97,7 +100,10 @@ func (service *fleetService) PreSplit(ctx context.Context, request *pb.PreSplitR
 		return nil, failure
 	}
 	keys := directorypb.NormalizeSplitKeys(request.Keys)
-	return callOnLoop(ctx, service.server, func(done func(*pb.PreSplitResponse, *pb.Error)) { service.directory.PreSplit(keys, done) })
+	return callWithRolesCheck(ctx, service.server, pb.Fleet_PreSplit_FullMethodName,
+		func(rolesCheck *directory.Change, done func(*pb.PreSplitResponse, *pb.Error)) {
+			service.directory.PreSplit(keys, rolesCheck, done)
+		})
 }
 
 func (service *fleetService) MoveReplica(ctx context.Context, request *pb.MoveReplicaRequest) (*pb.FleetResponse, error) {

@@ -138,7 +138,10 @@ func (service *adminService) FinishRecovery(ctx context.Context, request *pb.Fin
 	if actualID := uint64(service.server.identity.Load().ClusterID); request.ClusterId != actualID {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cluster_id is %d, expected %d", request.ClusterId, actualID)
 	}
-	return callOnLoop(ctx, service.server, func(done func(*pb.FinishRecoveryResponse, *pb.Error)) {
-		service.server.node.Directory.FinishRecovery(func(failure *pb.Error) { done(&pb.FinishRecoveryResponse{}, failure) })
-	})
+	return callWithRolesCheck(ctx, service.server, pb.Admin_FinishRecovery_FullMethodName,
+		func(rolesCheck *directory.Change, done func(*pb.FinishRecoveryResponse, *pb.Error)) {
+			service.server.node.Directory.FinishRecovery(rolesCheck, func(failure *pb.Error) {
+				done(&pb.FinishRecoveryResponse{}, failure)
+			})
+		})
 }

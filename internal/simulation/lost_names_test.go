@@ -72,7 +72,7 @@ func TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory(t *testing.T) {
 
 func (scenario *scenario) finishRecoveryThrough(gateway *machine) {
 	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
-		gateway.process.Post(func() { gateway.node.Directory.FinishRecovery(done) })
+		gateway.process.Post(func() { gateway.node.Directory.FinishRecovery(nil, done) })
 	}))
 }
 

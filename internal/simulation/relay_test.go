@@ -171,7 +171,7 @@ func TestDirectoryFollowerCallsTheServiceWithoutALinkToItsLeader(t *testing.T) {
 		leader := scenario.cutLinkToDirectoryLeader(follower)
 		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
 			follower.process.Post(func() {
-				follower.node.Directory.PreSplit([][]byte{makeKey(5)}, func(_ *pb.PreSplitResponse, failure *pb.Error) { done(failure) })
+				follower.node.Directory.PreSplit([][]byte{makeKey(5)}, nil, func(_ *pb.PreSplitResponse, failure *pb.Error) { done(failure) })
 			})
 		}))
 		require.True(scenario.t, scenario.findShard(identity.DirectoryShardID).infos[leader.id].IsLeader)

@@ -47,7 +47,9 @@ func TestGivenUpPurgeCountsUntilItsRepetitionIsErased(t *testing.T) {
 				require.Less(t, scenario.getTime(), deadline)
 			}
 		}
-		gateway.process.Post(func() { gateway.node.Directory.FinishRecovery(func(failure *pb.Error) { require.Nil(t, failure) }) })
+		gateway.process.Post(func() {
+			gateway.node.Directory.FinishRecovery(nil, func(failure *pb.Error) { require.Nil(t, failure) })
+		})
 		scenario.runFor(5 * time.Second)
 		waitUntilErased(scenario.servePurge(gateway, scenario.makePurge("one of the spans", lostIndex-1)))
 		require.True(t, needsRepetition())

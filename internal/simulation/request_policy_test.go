@@ -83,7 +83,7 @@ func (scenario *scenario) listUserRequests(user string, firstSequence, timestamp
 // runUserScenario has a user with every permission. Node 1 leads the directory, node 2 key 1, and node 3 key 8.
 func runUserScenario(t *testing.T, script func(scenario *scenario, tenant *user)) {
 	t.Parallel()
-	for seed := range uint64(5) {
+	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			scenario := startTwoShardScenario(t, seed)
 			script(scenario, scenario.newUserClient().user)

@@ -10,6 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
@@ -185,5 +186,45 @@ func TestRestartedNodeDoesNotTrustItsStoredRoles(t *testing.T) {
 			gate.ServeClient(request, func(response *pb.Response) { done(response.Error) },
 				func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
 		}))
+	})
+}
+
+// Each call was authorized before the revocation, and its gateway continues it afterwards.
+func TestRevocationRefusesDelayedAdministration(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		t, gateway := scenario.t, scenario.machines[0]
+		changeRole := func(action pb.ChangeRoleRequest_Action) {
+			require.Nil(t, scenario.runOnGate(gateway, func(gate *access.Gate, done func(*pb.Error)) {
+				change := &pb.ChangeRoleRequest{Action: action, Role: &pb.Role{Name: "admin", Users: []string{"operator"}}}
+				gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) { done(failure) })
+			}))
+			require.Nil(t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
+		}
+		changeRole(pb.ChangeRoleRequest_ACTION_ADD)
+		agent, fence := gateway.node.Directory, scenario.issueFence(gateway)
+		fence.RolesSequence = gateway.node.Access.GetRolesSequence("operator")
+		rolesCheck := directory.NewRolesCheck(fence.RolesSequence)
+		runOperation := func(start func(done func(*pb.Error))) *pb.Error {
+			return scenario.waitForCall(func(done func(*pb.Error)) { gateway.process.Post(func() { start(done) }) })
+		}
+		require.Nil(t, runOperation(func(done func(*pb.Error)) { agent.SplitShardForUser(makeKey(8), rolesCheck, done) }))
+
+		changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)
+		for index, start := range []func(done func(*pb.Error)){
+			func(done func(*pb.Error)) { agent.SplitShardForUser(makeKey(3), rolesCheck, done) },
+			func(done func(*pb.Error)) {
+				agent.PreSplit([][]byte{makeKey(5)}, rolesCheck, func(_ *pb.PreSplitResponse, failure *pb.Error) { done(failure) })
+			},
+			func(done func(*pb.Error)) { agent.FinalizeVersion(1, rolesCheck, done) },
+			func(done func(*pb.Error)) { agent.FinishRecovery(rolesCheck, done) },
+			func(done func(*pb.Error)) { agent.DrainNode(&pb.DrainNodeRequest{NodeId: 2, Fence: fence}, done) },
+			func(done func(*pb.Error)) {
+				agent.TransferLeader(&pb.TransferLeaderRequest{ShardId: uint64(firstShard), NodeId: 2, Fence: fence}, done)
+			},
+		} {
+			require.Equal(t, codeDenied, runOperation(start).GetCode(), "operation %d", index)
+		}
+		scenario.runFor(5 * time.Second)
+		require.Len(t, gateway.node.Routes.List(keyspan.Span{}), 2)
 	})
 }

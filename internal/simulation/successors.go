@@ -197,7 +197,7 @@ func (cluster *cluster) finishRecovery() {
 		machine.backup = nil
 	}
 	cluster.runOnAnyNode(func(gateway *node.Node) {
-		gateway.Directory.FinishRecovery(func(failure *pb.Error) {
+		gateway.Directory.FinishRecovery(nil, func(failure *pb.Error) {
 			if failure == nil {
 				cluster.successor.finishedID = plan.SuccessorId
 			}
