@@ -22,6 +22,7 @@ type ShardView struct {
 func (view ShardView) NeedsRecovery() bool {
 	descriptor := view.Descriptor
 	isReachable := func(id identity.ReplicaID) bool { _, isFound := view.Replicas[id.GetNode()]; return isFound }
+	isRunning := func(id identity.ReplicaID) bool { return view.Replicas[id.GetNode()] != nil }
 	isVerified := func(id identity.ReplicaID) bool { return view.Replicas[id.GetNode()].GetIsVerified() }
 	hasVoter := func(predicate func(identity.ReplicaID, *pb.ReplicaStatus) bool) bool {
 		return slices.ContainsFunc(descriptor.GetReplicas(), func(member *pb.ReplicaDescriptor) bool {
@@ -42,11 +43,8 @@ func (view ShardView) NeedsRecovery() bool {
 	case hasVoter(func(id identity.ReplicaID, _ *pb.ReplicaStatus) bool { return !isReachable(id) }), !descriptor.HasQuorum(hasNoLoss),
 		!hasReplica(func(replica *pb.ReplicaStatus) bool { return !replica.IsBehindRecovery }):
 		return true
-	case hasReplica((*pb.ReplicaStatus).GetIsAtRecovery), hasReplica((*pb.ReplicaStatus).GetIsVerified):
-		// The other voters are about to get their copies, after a recovery or a split.
-		if len(view.DataLossNodeIDs) == 0 {
-			return false
-		}
+	case len(view.DataLossNodeIDs) == 0 && (hasReplica((*pb.ReplicaStatus).GetIsAtRecovery) || !descriptor.HasQuorum(isRunning)):
+		return false // The other voters are about to get their copies, after a recovery or a split.
 	}
 	return hasVoter(func(_ identity.ReplicaID, replica *pb.ReplicaStatus) bool { return replica == nil })
 }

@@ -30,5 +30,5 @@ func TestVotersThatHaveLostTheirReplicaAreNamed(t *testing.T) {
 	}
 	shard := summarizeCluster(nodes, nil, nil, false).Shards[0]
 	require.Equal(t, []uint32{1, 2, 3}, shard.DataLossNodeIds)
-	require.Regexp(t, "needs the directory.*data lost on nodes 1, 2, 3", shard.Explanation)
+	require.Regexp(t, "needs 'tidemark recover'.*data lost on nodes 1, 2, 3", shard.Explanation)
 }

@@ -27,6 +27,23 @@ func (*inlineRunner) Cancel()                                         {}
 func (*inlineRunner) PauseTask(time.Duration)                         {}
 func (*inlineRunner) IsSaturated() bool                               { return false }
 
+// blockingFS hides env.DirectFile, whose writes complete on the node's own loop.
+type blockingFS struct{ env.FS }
+
+func (system blockingFS) Create(path string) (env.File, error) {
+	return hideDirectWrites(system.FS.Create(path))
+}
+func (system blockingFS) Open(path string) (env.File, error) {
+	return hideDirectWrites(system.FS.Open(path))
+}
+
+func hideDirectWrites(file env.File, err error) (env.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return struct{ env.File }{file}, nil
+}
+
 // offlineStore has opened its files, but neither starts replicas nor handles messages. Its methods block.
 type offlineStore struct {
 	*Store
@@ -37,6 +54,7 @@ type offlineStore struct {
 func runOffline(options Options, use func(offlineStore) error) error {
 	runner := &inlineRunner{Clock: options.Loop}
 	options.Loop, options.Executor, options.OnFailure = runner, runner, func(err error) { runner.failure = err }
+	options.FS = blockingFS{options.FS}
 	opened, err := openFiles(options)
 	if err != nil {
 		return err
@@ -56,8 +74,8 @@ func (store offlineStore) syncLog() error {
 		runner.callbacks = runner.callbacks[1:]
 		next()
 	}
-	if !isSynced && runner.failure == nil { // The log waits for a timer only on a full disk.
-		return fmt.Errorf("write the log: %w", syscall.ENOSPC)
+	if !isSynced && runner.failure == nil {
+		return fmt.Errorf("a write of the log waits for a retry, which follows the error %q", syscall.ENOSPC)
 	}
 	return runner.failure
 }
