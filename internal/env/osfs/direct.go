@@ -117,11 +117,23 @@ type directFile struct {
 	direct *os.File
 }
 
-// openDirect asks for the alignment first, because the kernel would report a wrong one only as a failed write.
-func (handle *directFile) openDirect() {
+// UsesDirectWritesOnTmpfs gains no speed. Tests set it before they open a file, so that their nodes complete
+// log writes as on a disk. It needs Linux 6.6. See journal/reliable-tests.md.
+var UsesDirectWritesOnTmpfs bool
+
+// supportsDirectWrites asks for the alignment, because the kernel would report a wrong one only as a failed write.
+func (handle *directFile) supportsDirectWrites() bool {
+	var mount unix.Statfs_t
+	if UsesDirectWritesOnTmpfs && unix.Fstatfs(int(handle.Fd()), &mount) == nil && mount.Type == unix.TMPFS_MAGIC {
+		return true // A tmpfs reports no alignment, and needs none.
+	}
 	var status unix.Statx_t
-	if unix.Statx(int(handle.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 &&
-		status.Dio_offset_align != 0 && max(status.Dio_offset_align, status.Dio_mem_align) <= env.DirectBlockBytes {
+	return unix.Statx(int(handle.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 &&
+		status.Dio_offset_align != 0 && max(status.Dio_offset_align, status.Dio_mem_align) <= env.DirectBlockBytes
+}
+
+func (handle *directFile) openDirect() {
+	if handle.supportsDirectWrites() {
 		// The file may have been renamed since it was opened.
 		handle.direct, _ = os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", handle.Fd()), os.O_WRONLY|unix.O_DIRECT, 0)
 	}

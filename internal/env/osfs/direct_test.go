@@ -116,3 +116,26 @@ func TestConcurrentReadLeavesNoStaleCachedBlock(t *testing.T) {
 		require.True(t, bytes.Equal(block, actual), "offset %d", offset)
 	}
 }
+
+func TestTmpfsHasDirectWritesOnlyOnRequest(t *testing.T) {
+	var mount unix.Statfs_t
+	descriptor, err := unix.Open("/dev/shm", unix.O_TMPFILE|unix.O_WRONLY|unix.O_DIRECT, 0o600)
+	if err != nil {
+		t.Skipf("/dev/shm refuses O_DIRECT: %v", err)
+	}
+	require.NoError(t, errors.Join(unix.Fstatfs(descriptor, &mount), unix.Close(descriptor)))
+	if mount.Type != unix.TMPFS_MAGIC {
+		t.Skip("/dev/shm is no tmpfs")
+	}
+	t.Setenv("TMPDIR", "/dev/shm")
+	UsesDirectWritesOnTmpfs = true
+	defer func() { UsesDirectWritesOnTmpfs = false }()
+	created, err := New().Create(filepath.Join(t.TempDir(), "file"))
+	require.NoError(t, err)
+	defer created.Close()
+	handle := &directFile{file: created.(file)}
+	require.True(t, handle.supportsDirectWrites())
+	t.Run("write", TestDirectWriteReplacesCachedContents)
+	UsesDirectWritesOnTmpfs = false
+	require.False(t, handle.supportsDirectWrites())
+}

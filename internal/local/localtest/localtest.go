@@ -16,14 +16,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/local"
 )
+
+// directWritesVariable gives the nodes of tests, but not of benchmarks, the log writes that they would have on a disk.
+const directWritesVariable = "LOCALTEST_DIRECT_WRITES"
 
 // RunMain is the body of TestMain; runCommand is cli.Run. The binary runs the command if its
 // first argument is not a flag, and otherwise the tests. Except in benchmarks, their temporary
 // directories are on a tmpfs, and a failure is followed by the machine's longest stalls.
 func RunMain(m interface{ Run() int }, runCommand func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		osfs.UsesDirectWritesOnTmpfs = os.Getenv(directWritesVariable) != ""
 		os.Exit(runCommand(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
 	flag.Parse()
@@ -33,6 +38,10 @@ func RunMain(m interface{ Run() int }, runCommand func(arguments []string, stdin
 	removeDirectory, err := useMemoryDirectory()
 	if err != nil {
 		log.Fatalf("create the temporary directory: %v", err)
+	}
+	err = os.Setenv(directWritesVariable, "1")
+	if err != nil {
+		log.Fatalf("set %s: %v", directWritesVariable, err)
 	}
 	monitor := startStallMonitor()
 	exitCode := m.Run()
