@@ -40,6 +40,10 @@ Four processes that spin all the time found nothing.
 | `TestLocalClusterLifecycle` | Reading | Garbage collection ended the reservations of its ports, which another test could take while the nodes were stopped. |
 | The StatefulSet's pods | Reading | Their ports were free between the choice and the start. |
 
+Moving the clusters to a tmpfs first weakened them. A tmpfs reports no alignment for direct I/O, so their logs used buffered writes, which complete
+without the event loop. Every test of `recover` passed, while a node on a disk exited as soon as the recovery wrote to its log. Test nodes now use direct
+writes on a tmpfs too, and `TestClientFollowsEachRecoveryWithoutResendingItsOpenCalls` then failed with that bug.
+
 Most sleeps of the scenarios remain, as the least duration of a fault. A wait for a count alone would end early, because a backlog completes in a burst.
 A phase under load now also waits for 100 acknowledged rows, so a slow machine cannot make it vacuous.
 
