@@ -28,7 +28,7 @@ type LoadOptions struct {
 	// DefaultOrigin is the origin of the rows without a Timestamp. Zero means AsOf.
 	DefaultOrigin Timestamp
 	// FillsAbsentKeys is for rows of unknown age, with the start of the load as AsOf. No present key is replaced,
-	// and the load fails if an earlier deletion may cover the row of an absent key.
+	// so the first row of a key wins. The load fails if an earlier deletion may cover the row of an absent key.
 	FillsAbsentKeys bool
 	// OmitsCoveredRows makes FillsAbsentKeys leave out a row that a known deletion covers, instead of failing.
 	OmitsCoveredRows bool
@@ -106,6 +106,9 @@ func sortDistinctRows(rows []pb.Row, template *pb.LoadRequest) []int {
 	slices.SortFunc(indexes, func(left, right int) int {
 		if order := bytes.Compare(rows[left].Key, rows[right].Key); order != 0 {
 			return order
+		}
+		if template.FillsAbsentKeys { // A later row finds the key present, as it would in a later call.
+			return cmp.Compare(left, right)
 		}
 		leftOrigin, _ := template.GetOrigin(&rows[left])
 		rightOrigin, _ := template.GetOrigin(&rows[right])

@@ -18,7 +18,7 @@ type LoadJobOptions struct {
 }
 
 // CreateLoadJob makes the shards of span keep the keys of their point deletes after the job's AsOf, so that loads as of
-// that time can outlast the history. Repeating the call renews the job, and keeps its AsOf.
+// that time can outlast the history. To renew the job, repeat the call with that AsOf: without it, an expired job would get a new one.
 func (client *Client) CreateLoadJob(ctx context.Context, name string, span Span, options LoadJobOptions) (*pb.LoadJob, error) {
 	if options.Duration != 0 && (options.Duration < time.Second || options.Duration > pb.MaxLoadJobDuration) {
 		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the job's duration is %s, expected 1s to 30 days", options.Duration)

@@ -46,6 +46,10 @@ func TestLoadSortsDividesAndRetriesItsRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, LoadResult{Results: expected, LoweredCount: 1}, result)
 
+	result, err = client.Load(t.Context(), rows[len(rows)-3:], LoadOptions{AsOf: asOf, FillsAbsentKeys: true})
+	require.NoError(t, err)
+	require.Equal(t, []pb.LoadResult{loaded, superseded, superseded}, result.Results)
+
 	callCount.Store(1)
 	_, err = client.Load(t.Context(), append(rows, Row{Key: []byte("seconds"), Timestamp: 1_700_000_000}), LoadOptions{AsOf: asOf})
 	require.ErrorIs(t, err, ErrInvalidArgument)

@@ -168,7 +168,7 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 		if err != nil {
 			return fmt.Errorf("--undo: %w", err)
 		}
-		options.UndonePurgeIDs = append(options.UndonePurgeIDs, purge.Id)
+		options.UndonePurges = append(options.UndonePurges, purge)
 	}
 	progress, err := runner.ImportFiles(ctx, files, options)
 	switch {

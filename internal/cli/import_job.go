@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/importer"
 )
 
 func init() { registerCommand(groupData, newImportJobCommand) }
@@ -22,7 +23,7 @@ func newImportJobCommand(app *app) *cobra.Command {
 		Example: "  tidemark import-job create --prefix acme/ --name acme-migration\n  tidemark import --job acme-migration acme-*.jsonl\n" +
 			"  tidemark import-job end acme-migration",
 	}
-	command.AddCommand(newJobCreateCommand(app), newJobListCommand(app), newJobEndCommand(app))
+	command.AddCommand(newJobCreateCommand(app), newJobRenewCommand(app), newJobListCommand(app), newJobEndCommand(app))
 	return command
 }
 
@@ -46,8 +47,10 @@ func newJobCreateCommand(app *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create SPAN --name NAME",
 		Short: "Begin a job, whose creation is the as-of time of its files",
-		Long:  "Begin a job, whose creation is the as-of time of its files. Repeating the command renews it, and keeps that time.\n\n" + spanHelp,
-		Args:  cobra.NoArgs,
+		Long: "Begin a job, whose creation is the as-of time of its files. Take the source's snapshot afterwards.\n" +
+			"To extend a job, use renew: once it has expired, this command begins a new one, whose as-of time is wrong for earlier files.\n\n" +
+			spanHelp,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			span, err := spans.getSpan(app)
 			if err != nil {
@@ -55,9 +58,6 @@ func newJobCreateCommand(app *app) *cobra.Command {
 			}
 			if failure := (&pb.CreateLoadJobRequest{Name: name, Span: pb.NewSpan(span)}).Validate(); failure != nil {
 				return newInputError("--name: %s", failure.Message)
-			}
-			if command.Flags().Changed("expires") && duration == 0 {
-				return newInputError("--expires is 0, expected 1s to 30d")
 			}
 			cluster, err := app.dialClient(command.Context())
 			if err != nil {
@@ -67,17 +67,62 @@ func newJobCreateCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printResult(app.makeJobRecord(job), func(writer io.Writer) {
-				printRow(writer, "Job:", formatLabel(job.Name))
-				printRow(writer, "Span:", app.formatSpan(span))
-				printRow(writer, "As of:", formatTimestamp(job.AsOf))
-				printRow(writer, "Expires:", formatTime(job.ExpirationTimestamp))
-			})
+			return app.printJob(job)
 		},
 	}
 	spans.addTo(command)
 	command.Flags().StringVar(&name, "name", "", "the job's name, for import --job")
-	command.Flags().Var(&duration, "expires", "how long the job lasts from now, up to 30d (default 24h)")
+	addJobDurationFlag(command, &duration)
+	return command
+}
+
+// addJobDurationFlag adds --expires to command, and sets its PreRunE.
+func addJobDurationFlag(command *cobra.Command, duration *durationFlag) {
+	command.Flags().Var(duration, "expires", "how long the job lasts from now, up to 30d (default 24h)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if command.Flags().Changed("expires") && *duration == 0 {
+			return newInputError("--expires is 0, expected 1s to 30d")
+		}
+		return nil
+	}
+}
+
+func (app *app) printJob(job *pb.LoadJob) error {
+	return app.printResult(app.makeJobRecord(job), func(writer io.Writer) {
+		printRow(writer, "Job:", formatLabel(job.Name))
+		printRow(writer, "Span:", app.formatSpan(job.Span.GetKeySpan()))
+		printRow(writer, "As of:", formatTimestamp(job.AsOf))
+		printRow(writer, "Expires:", formatTime(job.ExpirationTimestamp))
+		printRow(writer, "Note:", "load only snapshots taken after the as-of time; no earlier deletion applies to them")
+	})
+}
+
+func newJobRenewCommand(app *app) *cobra.Command {
+	var duration durationFlag
+	command := &cobra.Command{
+		Use:   "renew NAME",
+		Short: "Extend a job and keep its as-of time; fails if it has expired",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := app.dialClient(command.Context())
+			if err != nil {
+				return err
+			}
+			ctx := cluster.BindContext(command.Context())
+			job, err := importer.FindJob(ctx, cluster, arguments[0])
+			if err != nil {
+				return err
+			}
+			// With AsOf, a job that expires meanwhile is created again with its time.
+			options := client.LoadJobOptions{AsOf: client.Timestamp(job.AsOf), Duration: time.Duration(duration)}
+			job, err = cluster.CreateLoadJob(ctx, job.Name, toClientSpan(job.Span.GetKeySpan()), options)
+			if err != nil {
+				return err
+			}
+			return app.printJob(job)
+		},
+	}
+	addJobDurationFlag(command, &duration)
 	return command
 }
 

@@ -41,13 +41,14 @@ func (app *app) connectPurges() (pb.PurgesClient, error) {
 }
 
 // waitForReceipt lets the next command of a script find a purge that has just committed. The purge
-// does not depend on the directory, so the wait is short and its failure is no error.
-func (app *app) waitForReceipt(ctx context.Context, purgeID string) {
+// does not depend on the directory, so the wait is short and its failure only makes the receipt nil.
+func (app *app) waitForReceipt(ctx context.Context, purgeID string) (receipt *pb.Purge) {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	if purges, err := app.connectPurges(); err == nil {
-		_, _ = purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID})
+		receipt, _ = purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID})
 	}
+	return receipt
 }
 
 // spanRecord is the JSON form of a span. An empty bound means none.

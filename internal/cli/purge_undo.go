@@ -51,15 +51,21 @@ func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isCon
 	}
 	undo := runner.PlanUndo(purge)
 	// This also shows that the user can read all rows, before the receipt changes for good.
-	rowCount, err := undo.CountRows(ctx)
+	rowCount, sealedCount, err := undo.CountRows(ctx)
 	if errors.Is(err, client.ErrBelowGCThreshold) {
 		return fmt.Errorf("purge %s has left the history; load a backup with 'tidemark import --undo %[1]s' instead: %w", purge.Id, err)
 	} else if err != nil {
 		return err
 	}
 	summary := fmt.Sprintf("Just before purge %s, %s held %s.", purge.Id, app.summarizeDeletes(purge), formatCount(rowCount, "row"))
+	if sealedCount > 0 {
+		summary += fmt.Sprintf(" Seals refuse %s.", formatCount(sealedCount, "row"))
+		if sealedCount == rowCount {
+			return newExitError(exitSealed, "seals refuse every row of purge %s, so nothing was changed; see 'tidemark seal list'", purge.Id)
+		}
+	}
 	if isDryRun {
-		return app.printResult(map[string]any{"purge_id": purge.Id, "row_count": rowCount}, func(writer io.Writer) {
+		return app.printResult(map[string]any{"purge_id": purge.Id, "row_count": rowCount, "sealed_count": sealedCount}, func(writer io.Writer) {
 			printRow(writer, summary+" An undo loads those that no other deletion covers. Nothing was changed.")
 		})
 	}

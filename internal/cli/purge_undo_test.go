@@ -83,5 +83,23 @@ func TestPurgeUndo(t *testing.T) {
 		require.Equal(t, "committed", runJSON[purgeRecord](runner, "purge", "status", "restore").State)
 		runner.requireImport(importCounts{Loaded: 1, Purged: 1}, path, "--undo", "restore")
 		runner.requireRows("d/", "d/edited=old")
+		rerun := runner.requireExit(exitSuccess, "delete-range", "--prefix", "d/", "--name", "restore", "--yes")
+		require.Contains(t, rerun.stderr, "was undone")
+	})
+
+	t.Run("a receipt stays if no row can return", func(t *testing.T) {
+		runner := newCommandRunner(t, cluster)
+		runner.putRow("e/1/a", "value")
+		runner.putRow("e/2/a", "value")
+		runner.runPurgeAndWait("--prefix", "e/", "--seal", "--name", "offboard")
+		runner.requireExit(exitSealed, "purge", "undo", "offboard", "--yes")
+		otherExport := runner.exportRows("f/", 1)
+		require.Contains(t, runner.requireExit(exitSuccess, "import", otherExport, "--undo", "offboard").stderr, "not marked undone")
+		require.Equal(t, "committed", runJSON[purgeRecord](runner, "purge", "status", "offboard").State)
+
+		runner.requireExit(exitSuccess, "seal", "remove", "offboard", "--prefix", "e/1/")
+		require.EqualValues(t, 1, runJSON[map[string]any](runner, "purge", "undo", "offboard", "--dry-run")["sealed_count"])
+		result := runner.runWithInput("", "purge", "undo", "offboard", "--yes", "--output", "json")
+		result.requireCounts(t, exitSealed, importCounts{Loaded: 1, Sealed: 1})
 	})
 }

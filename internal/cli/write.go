@@ -128,8 +128,8 @@ func (app *app) writeBatch(ctx context.Context, batch *client.Batch, purgedSpans
 		}
 		return err
 	}
-	if result.PurgeID != "" {
-		app.waitForReceipt(ctx, result.PurgeID)
+	if result.PurgeID != "" && app.waitForReceipt(ctx, result.PurgeID).GetState() == pb.PurgeState_PURGE_STATE_UNDONE {
+		app.printProgress("Purge %s was undone, so its rows may be readable. To remove them again, use another name.", result.PurgeID)
 	}
 	record := struct {
 		CommitTimestamp client.Timestamp `json:"commit_timestamp,string"`

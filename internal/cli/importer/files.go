@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,8 +45,8 @@ type Importer struct {
 type Options struct {
 	JobName                   string
 	ExportedAt, DefaultOrigin client.Timestamp
-	// UndonePurgeIDs are marked undone before the first row is loaded.
-	UndonePurgeIDs                             []string
+	// UndonePurges are marked undone before the first row is loaded, except those that lie outside the span of every file.
+	UndonePurges                               []*pb.Purge
 	AllowsLostDeletes, OmitsCoveredRows, IsHex bool
 	// SkipCount is the number of leading rows to ignore. It needs a single file.
 	SkipCount uint64
@@ -82,16 +83,32 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 		}
 		spans[index], asOf = loads[index].span, min(asOf, loads[index].options.AsOf)
 	}
-	for _, purgeID := range options.UndonePurgeIDs {
-		_, err = importer.Cluster.MarkPurgeUndone(ctx, purgeID)
-		if err != nil {
-			return Progress{}, fmt.Errorf("mark purge %s undone: %w", purgeID, err)
-		}
+	err = importer.exemptPurges(ctx, options.UndonePurges, loads)
+	if err != nil {
+		return Progress{}, err
 	}
 	if timeline.job == nil {
 		defer importer.startTemporaryJobs(ctx, spans, asOf)()
 	}
 	return importer.loadFiles(ctx, loads, timeline.job, options.SkipCount)
+}
+
+// exemptPurges marks those of purges undone that may cover a row of loads, and adds them to the options of each load.
+func (importer *Importer) exemptPurges(ctx context.Context, purges []*pb.Purge, loads []*fileLoad) error {
+	for _, purge := range purges {
+		if !slices.ContainsFunc(loads, func(load *fileLoad) bool { return purge.OverlapsSpan(load.span) }) {
+			importer.PrintNotice("Purge %s lies outside the exported keys, so it is not marked undone.", purge.Id)
+			continue
+		}
+		_, err := importer.Cluster.MarkPurgeUndone(ctx, purge.Id)
+		if err != nil {
+			return fmt.Errorf("mark purge %s undone: %w", purge.Id, err)
+		}
+		for _, load := range loads {
+			load.options.UndonePurgeIDs = append(load.options.UndonePurgeIDs, purge.Id)
+		}
+	}
+	return nil
 }
 
 func (importer *Importer) loadFiles(ctx context.Context, loads []*fileLoad, job *pb.LoadJob, skipCount uint64) (Progress, error) {

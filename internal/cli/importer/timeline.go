@@ -46,13 +46,14 @@ func (importer *Importer) resolveTimes(ctx context.Context, options Options) (_ 
 		}
 	}
 	if options.JobName != "" {
-		resolved.job, err = importer.findJob(ctx, options.JobName)
+		resolved.job, err = FindJob(ctx, importer.Cluster, options.JobName)
 	}
 	return resolved, err
 }
 
-func (importer *Importer) findJob(ctx context.Context, name string) (*pb.LoadJob, error) {
-	jobs, err := importer.Cluster.ListLoadJobs(ctx)
+// FindJob returns the job with the given name, or an input error if it has ended or expired.
+func FindJob(ctx context.Context, cluster *client.Client, name string) (*pb.LoadJob, error) {
+	jobs, err := cluster.ListLoadJobs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +107,7 @@ func (timeline *timeline) openFile(ctx context.Context, file File, options Optio
 	}
 	load := &fileLoad{name: file.Name, source: file.Source, reader: reader, options: client.LoadOptions{
 		AsOf:          cmp.Or(timeline.exportedAt, timeline.getExportTimestamp(reader.Header), client.Timestamp(timeline.job.GetAsOf())),
-		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes, UndonePurgeIDs: options.UndonePurgeIDs,
+		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes,
 	}}
 	if reader.Header != nil {
 		load.span, _ = reader.Header.GetSpan() // NewReader has checked it.

@@ -3,8 +3,10 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"sort"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -33,19 +35,45 @@ func (importer *Importer) PlanUndo(purge *pb.Purge) *Undo {
 	return &Undo{importer: importer, purge: purge, Spans: keyspan.Merge(spans), AsOf: client.Timestamp(purge.CommitTimestamp - 1)}
 }
 
-// CountRows returns the number of rows that Run offers to the cluster. It fails as Run would if they are no longer readable.
-func (undo *Undo) CountRows(ctx context.Context) (uint64, error) {
-	var rowCount atomic.Uint64
-	err := undo.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
-		for _, err := range rows {
+// CountRows returns the number of rows that Run offers to the cluster, and how many of those are sealed.
+// It fails as Run would if they are no longer readable.
+func (undo *Undo) CountRows(ctx context.Context) (rowCount, sealedCount uint64, _ error) {
+	seals, err := undo.listSeals(ctx, undo.Spans)
+	if err != nil {
+		return 0, 0, fmt.Errorf("list the seals of purge %s: %w", undo.purge.Id, err)
+	}
+	var rowCounter, sealedCounter atomic.Uint64
+	err = undo.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
+		for row, err := range rows {
 			if err != nil {
 				return err
 			}
-			rowCount.Add(1)
+			rowCounter.Add(1)
+			index := sort.Search(len(seals), func(index int) bool { return seals[index].EndsAfter(row.Key) })
+			if index < len(seals) && seals[index].ContainsKey(row.Key) {
+				sealedCounter.Add(1)
+			}
 		}
 		return nil
 	})
-	return rowCount.Load(), err
+	return rowCounter.Load(), sealedCounter.Load(), err
+}
+
+// listSeals returns disjoint seals in key order, which include those of spans. It makes one call if the user may read their hull.
+func (undo *Undo) listSeals(ctx context.Context, spans []keyspan.Span) (seals []keyspan.Span, _ error) {
+	listed, err := undo.importer.Cluster.ListSeals(ctx, convertSpan(GetHull(spans)))
+	if errors.Is(err, client.ErrPermissionDenied) && len(spans) > 1 {
+		lower, err := undo.listSeals(ctx, spans[:len(spans)/2])
+		if err != nil {
+			return nil, err
+		}
+		upper, err := undo.listSeals(ctx, spans[len(spans)/2:])
+		return append(lower, upper...), err
+	}
+	for _, seal := range listed {
+		seals = append(seals, keyspan.Span{Start: seal.Start, End: seal.End})
+	}
+	return seals, err
 }
 
 // Run marks the receipt undone, and then loads the rows. It exempts every purge that is already undone.
