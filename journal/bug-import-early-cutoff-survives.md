@@ -2,6 +2,8 @@
 
 State: refuted
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestLoadRulesOfOrigins/cutoffComparesOrigin`.
+
 - **Found by** a model tester of the [import's undo](bug-import-undo-stops-at-seal.md).
 - **Symptom.** A purge fixed its cutoff before the export, or before the import of a file without a header began, and committed during the import. The
   rows that were already imported stayed. The import says so on standard error.

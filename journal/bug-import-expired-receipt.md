@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestLoadRulesOfTheFilter/filterRefusesExpiredReceipts`.
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** With a short receipt retention, a purge was erased and its receipt expired while an import waited for input. The import then restored
   5,904 rows, and exited with 0.

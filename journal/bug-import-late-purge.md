@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestLoadRulesOfTheFilter/filterWaitsForReceipts`.
+
 - **Found by** a model tester of erasure, on real processes (3 of 3 runs, control 0 of 2). `c2d327b` has it too (3 of 4).
 - **Symptom.** A cross-shard purge was decided during an import with `--exported-at`. Its home shard then had no quorum for longer than `--history`,
   which was 20 s. Between 1,453 and 4,096 purged rows, at most one chunk, were written after the purge's commit. The import exited with 0.

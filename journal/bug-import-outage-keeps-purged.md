@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the fix for [purges during an import](bug-import-concurrent-purge.md).
 - **Symptom.** The last listing of receipts failed, so the rows of a purge's window stayed, and the resumed import exited with 0.
 - **Cause.** The journal of imported rows ends with the process.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestPurgeDuringAnImportRemovesItsEarlierAndLaterRows`.
+
 - **Found by** a model tester of the fix for [purges during an import](bug-import-concurrent-purge.md).
 - **Symptom.** With `--overwrite`, the import replaced a row that an application had written after a purge's cutoff, and then deleted its own version.
   The key had no row.

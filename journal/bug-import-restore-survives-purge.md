@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the [import's undo](bug-import-overwrite-deletes-live.md).
 - **Symptom.** Two purges overlapped an import with `--overwrite`. The undo for the first restored rows between the cutoff and the commit of the
   second, and the import exited with 0.

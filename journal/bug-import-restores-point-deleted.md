@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestImportOfFilesOlderThanTheHistory`.
+
 - **Found by** the maintainers.
 - **Symptom.** `import` loaded a row that a point delete had removed after the export, and exited with 0.
 - **Cause.** It knew only receipts and range tombstones, although the shard keeps every point delete within the history.

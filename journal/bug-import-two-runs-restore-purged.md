@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the [import's undo](bug-import-undo-stops-at-seal.md).
 - **Symptom.** Two imports with `--overwrite` wrote the same keys between a purge's cutoff and its commit. The undo of one restored the version of the
   other, so purged rows stayed, and the live rows below them were not restored. Both exited with 0. On real processes, 8,192 purged rows stayed and

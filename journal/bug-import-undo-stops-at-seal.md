@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the [import's undo](bug-import-overwrite-deletes-live.md).
 - **Symptom.** With `--overwrite`, thousands of purged rows stayed if the span was sealed after the purge, or if the import outlasted `--history`.
 - **Cause.** The undo first read and wrote the overwritten version, and gave up when that failed.

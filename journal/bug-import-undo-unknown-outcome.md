@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the [import's undo](bug-import-undo-stops-at-seal.md).
 - **Symptom.** After an outage during the undo and a second purge, purged rows survived the suggested rerun.
 - **Cause.** Only the import's puts were retried until their outcome was known.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the [import's undo](bug-import-overwrite-deletes-live.md).
 - **Symptom.** A chunk timed out in an outage and was applied. About 3,500 purged rows remained after the suggested `--skip-rows` run.
 - **Cause.** Only acknowledged writes are in the journal.

@@ -19,6 +19,9 @@ receipt retention would narrow the first case, and needs a second store of names
 
 **Tests:** `TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory`, and the expected failure `TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped`.
 
+**An `undone` mark can be lost too,** while a shard keeps the rows that the undo has loaded. The receipt stays `committed` until `recover finish`, and then says `erased`
+unless the undo was repeated. The expected failure is `TestUndonePurgeIsNotErasedAfterARecoveryOfTheDirectory`. A fix needs each shard to keep the IDs of its undos, which is not built.
+
 **Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
 One more field between nodes; stored data keeps its format.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. The test is now `TestLoadsNeedTheirPermissions`.
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** The import was denied, unless `--restore-purged` turned off the check of purges.
 - **Cause.** Without a header it listed the receipts of all keys.

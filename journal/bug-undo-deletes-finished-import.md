@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** A retention purge committed during `import --overwrite`. 4,096 of 5,000 rows that an earlier import had loaded were deleted, with exit
   code 0.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+This entry describes the former import, which [loads](import-as-a-load.md) have replaced. Its rollback was deleted with those tests.
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** With `--history 20s`, the undo of `import --overwrite` restored 330 to 600 rows per second, and lost 8,192 to 12,288 of 20,490 live rows
   as their versions left the history.

@@ -47,3 +47,10 @@ know them, they take 35 to 39 ms.
 - The first lookup ignored the keys of a receipt, which were added at the same time. A named batch older than the history was then
   restored by `--allow-lost-deletes`.
 - Ending a job that did not exist yet fenced nothing, so a creation in flight could outlive its import. Jobs now share the barrier of holds.
+- Repeating `import-job create` was the renewal. After the expiry it began a job with a later as-of time, whose load restored a deleted row.
+  `import-job renew` fails instead. Refusing the `create` too would need a record of each expired job, which is not built.
+- An upgrade step told users to replace the clients that raise a cutoff to 2020. On real processes, the old command's ten years of retention removed
+  a loaded row of eight. Nodes now refuse that exact cutoff without `is_cutoff_exact`. Refusing it always would break a caller who means that day.
+- Without an as-of time, a repeated key kept its highest origin within a batch, but its first row across batches. The first row now always wins.
+- An undo of a sealed purge made the receipt `undone` and loaded nothing. Refusing for any seal would let one erased user block a tenant's undo,
+  so it refuses only if every row is sealed.

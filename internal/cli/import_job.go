@@ -48,7 +48,7 @@ func newJobCreateCommand(app *app) *cobra.Command {
 		Use:   "create SPAN --name NAME",
 		Short: "Begin a job, whose creation is the as-of time of its files",
 		Long: "Begin a job, whose creation is the as-of time of its files. Take the source's snapshot afterwards.\n" +
-			"To extend a job, use renew: once it has expired, this command begins a new one, whose as-of time is wrong for earlier files.\n\n" +
+			"To extend a job, use renew: after its expiry, this command would give it a later as-of time.\n\n" +
 			spanHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -65,7 +65,8 @@ func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isCon
 		}
 	}
 	if isDryRun {
-		return app.printResult(map[string]any{"purge_id": purge.Id, "row_count": rowCount, "sealed_count": sealedCount}, func(writer io.Writer) {
+		record := map[string]any{"purge_id": purge.Id, "row_count": rowCount, "sealed_count": sealedCount}
+		return app.printResult(record, func(writer io.Writer) {
 			printRow(writer, summary+" An undo loads those that no other deletion covers. Nothing was changed.")
 		})
 	}
