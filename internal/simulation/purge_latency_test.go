@@ -11,9 +11,14 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// nodeCutoffLimit is a node's share of the default cutoff timeout. The Go client's tests assert that it
-// reaches a healthy node within the rest.
-const nodeCutoffLimit = pb.DefaultCutoffTimeout - 50*time.Millisecond
+const (
+	// clientCutoffLimit is the time within which the Go client reaches a healthy node, as its tests assert.
+	clientCutoffLimit = 50 * time.Millisecond
+	// nodeCutoffLimit is a node's share of the default cutoff timeout.
+	nodeCutoffLimit = pb.DefaultCutoffTimeout - clientCutoffLimit
+	// nodeLateWriteLimit is a node's share of the 200 ms after which a purge covers no new put, even with two failed nodes.
+	nodeLateWriteLimit = 200*time.Millisecond - clientCutoffLimit
+)
 
 // purgeLoad adds purges with default cutoffs, and reads, to the puts of a timedLoad. No call may fail.
 type purgeLoad struct {
@@ -109,6 +114,8 @@ func TestFailedNodesFailNoPurgeOrRead(t *testing.T) {
 					repair()
 				}
 				load.runFor(time.Second)
+				load.pausePurges()
+				requireAtMost(t, "longest late-write window", slices.Max(load.listLateWriteWindows()), nodeLateWriteLimit)
 			})
 		})
 	}
