@@ -52,6 +52,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A replica must not skip a split that it has logged](skipped-splits.md)
 - [A span leaves its parent only once a quorum holds the child](pending-splits.md)
 - [Refuse at the component that would do the damage](failed-applies-and-delayed-moves.md)
+- [A recovery founds a successor](recovery-successors.md)
 - [Formation with emptied or crashed founders](formation.md)
 - [The replication factor is fixed when a cluster is created](replication-factor.md)
 
@@ -144,7 +145,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](bug-acknowledged-value-stays.md) | open |
 | [One unflushed live row keeps a purge from freeing a nearly full disk](bug-buffered-row-blocks-reclamation.md) | open |
-| [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
+| [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](bug-hold-blocks-full-disk.md) | open |
@@ -163,7 +164,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
-| [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
+| [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | fixed |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](bug-python-isolated-endpoints.md) | open |
 | [During an upgrade from `128b67c`, `import` restores point-deleted rows](bug-mixed-import-restores-deleted.md) | fixed |
 | [`import --overwrite` restores a point-deleted row if its key was written again](bug-overwrite-restores-deleted.md) | fixed |
@@ -181,13 +182,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | outside the fault model |
 | [A purge among very compressible rows frees no space](bug-compressible-rows-hide-garbage.md) | partly fixed |
-| [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
+| [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | fixed |
 | [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | partly fixed |
-| [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
+| [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | fixed |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | partly fixed |
-| [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
+| [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | fixed |
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
 | [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](bug-kept-log-rewrite-memory.md) | partly fixed |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | partly fixed |
@@ -199,7 +200,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The old limits of purges applied after a crash](bug-old-limits-after-crash.md) | fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [After a recovery of the directory, a rerun removed newer rows](bug-recovered-directory-loses-names.md) | partly fixed |
-| [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
+| [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | outside the fault model |
 | [A purge of large rows with many versions passed the size limit](bug-size-limit-overwritten-rows.md) | fixed |

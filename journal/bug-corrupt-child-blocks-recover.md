@@ -1,6 +1,6 @@
 # A split's child kept its corrupt parent from recovering
 
-State: partly fixed
+State: fixed
 
 A model tester of the disk fixes removed the tables on three nodes, after a split that the other two had missed. The runbook's steps left the keys unavailable, although those two held the rows.
 
@@ -16,3 +16,6 @@ so that needs a decision in `recover`, which is offered only once the parent has
 **Test.** `TestAcceptedLossOfAChildLetsItsParentRecover` failed before. Five processes now serve after the first `recover` that follows the acceptance.
 
 **Cost.** A `REMOVE` in the manifest can have the replica ID zero, which earlier releases read in the same way.
+
+**Since a recovery [founds a successor](recovery-successors.md).** The plan discards a corrupt child. It keeps an intact one, and makes the parent give up its keys.
+`accept-data-loss` has no part in that. `TestLossOfAChildLetsItsParentRecover` and `TestIntactChildLetsItsCorruptParentRecover` pass.

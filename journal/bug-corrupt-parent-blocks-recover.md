@@ -1,6 +1,6 @@
 # A shard whose three replicas found corruption after a split stays unavailable while its child serves
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the fix for [corruption that a restart forgot](bug-restart-forgets-corruption.md). The bug is older than that fix.
 
@@ -17,3 +17,6 @@ and a recovery needs the three replicas first. This is the open part of [a child
   creating the child. Its state at one index would differ from that of its peers, which snapshots and `verify` do not allow for.
 
 **Test:** `TestServingChildLetsItsCorruptParentRecover` in `internal/store` is expected to fail.
+
+**Since a recovery [founds a successor](recovery-successors.md).** There is a third way: the plan appends a split without a child to the parent's old log, so all its
+replicas agree at each index. The child keeps its writes, and the test passes.

@@ -1,6 +1,6 @@
 # Erasure ignored a stopped node whose registration a recovery had given up
 
-State: partly fixed
+State: fixed
 
 **Found by** a model review, and reproduced in a test of whole nodes in virtual time. A sixth node joined, received a replica and stopped. A `recover` of the
 directory from older disks gave up its record. The erasure watermark then passed a value that its disk still held, and repair could not see the node.
@@ -21,3 +21,6 @@ Once the stopped node returns, its first report registers it, its next one is a 
 `TestReplicaOnANodeWithoutAnAddressIsSkipped` covers for the Go client. The Python and Node.js clients use only their configured endpoints.
 
 **Cost.** One field in the report. After such a recovery, erasure can wait for a node that the operator had removed in the given-up history, until `node declare-destroyed` is repeated.
+
+**Since a recovery [founds a successor](recovery-successors.md).** The argument assumed that erasure must proceed by itself. It now waits for `recover finish`, which attests that
+all other disks are wiped, whether or not a member knows of them. `TestErasureWaitsForANodeThatNoRunningNodeKnows` passes, and registrations are no longer restored.

@@ -1,6 +1,6 @@
 # A shard stayed in the joint configuration of a finished move, and recover did not help
 
-State: partly fixed
+State: fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -20,3 +20,6 @@ a quorum that can have committed writes by itself, so the shard waits for one of
 `internal/simulation` failed on 10 of 10 seeds without the fix. `TestRecoverEndsAMoveThatOnlyLostDisksKnewToBeFinished` is expected to fail.
 
 **Cost:** None.
+
+**Since a recovery [founds a successor](recovery-successors.md).** The plan counts the survivors' newest log as committed, with the end of the move in it.
+`TestRecoverEndsAMoveThatOnlyLostDisksKnewToBeFinished` passes. If no survivor has logged the end, the old voters have lost their majority, and `recover` refuses.

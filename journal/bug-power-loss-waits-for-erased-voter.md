@@ -1,6 +1,6 @@
 # After a power loss, a shard waits for a voter that a given-up move has erased
 
-State: open
+State: fixed
 
 A model tester of the log's repair let a recovery give up a move, brought all nodes back, and cut their power at once. In 12 of 21 random runs, shards then stayed unavailable
 although all six nodes answered. `status` named `recover`, which repaired them without loss in 7 of 7 runs.
@@ -15,3 +15,6 @@ other disks are old copies, it may have acknowledged entries that they lack.
 so its node could answer as a voter with an empty log. Put that into the exhaustive check of rejoin first, with old copies of the disks.
 
 **Test.** `TestShardWithAnErasedVoterRecoversFromAPowerLoss` is expected to fail. It also shows that a recovery then keeps the last write.
+
+**Since a recovery [founds a successor](recovery-successors.md).** If the erased voter's node is a member, it forgets the removal and gets a copy before the first election.
+Otherwise no election waits for it. The test passes.

@@ -27,3 +27,7 @@ One more field between nodes; stored data keeps its format.
 
 **Failed attempt:** After a recovery, shard leaders copied each named tombstone without a receipt to a directory row, which kept the cutoff beyond `--history`. A model tester showed that
 under any hold that row outlived the rerun's receipt, because partial expiry did not delete it. A later use of the name then had the first run's cutoff, and left rows. The change was dropped.
+
+**Since a recovery [founds a successor](recovery-successors.md).** Until `recover finish`, an unknown name needs an explicit cutoff, and may have no seal, puts or point deletes. That also
+keeps a lost name from taking a default cutoff for other spans. What is left needs an operator who finishes the recovery although such a purge will be rerun.
+`TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal.

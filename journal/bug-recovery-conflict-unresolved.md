@@ -1,6 +1,6 @@
 # Replicas of two recoveries that did not know each other waited for the operator
 
-State: partly fixed
+State: fixed
 
 **Found by** the model that replaced [the order of epochs](bug-epoch-wrong-clock.md) by lineages. It takes two recoveries of one shard, of which the
 second relies on a disk from before the first.
@@ -48,3 +48,6 @@ history's recovery.
 
 **Cost.** One election for each shard of the surviving history, and a reload of the directory's records if that shard is among them. New fields in the descriptor and
 the `Rejoin` command, and a new peer message. Shard IDs have 14 digits after a recovery of the directory. Speed was not measured.
+
+**Since a recovery [founds a successor](recovery-successors.md).** Two recoveries have two cluster IDs, so their replicas never meet. The mechanism and the tests above are gone.
+`TestNodesReturnAfterARecoveryThatGaveUpWrites` and `TestVolumeOfAnotherRecoveryIsRefused` cover the disks that return.

@@ -15,3 +15,6 @@ Without a move, each quorum of the given-up history includes a recovered node, w
 **What changed.** The runbook says to stop the missing nodes first.
 
 **Test.** `TestPartitionedChildOfAGivenUpSplitAcknowledgesNoWrite` in `internal/store` is expected to fail, and checks the report.
+
+**Since a recovery [founds a successor](recovery-successors.md).** The partitioned nodes are another cluster, and nothing of theirs reaches the successor. A client that has seen
+the successor never returns to them, and a node stops at its next start if its `--join` shows it the successor. Until then they still serve, and their writes are no longer reported.

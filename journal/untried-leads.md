@@ -7,7 +7,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
-| After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
 
 ## Could crash, hang or break another promise
 
@@ -22,7 +21,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The unit keeps systemd's default start limit, so five quick failures, as with a late volume, end its restarts. | `/packaging/tidemark.service` |
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
 | A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/inbound.go` |
-| `countOperations` ignores lists inside list elements, which only `Recover` has. | `server/operation_count.go` |
 | A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_receiver.go` |
 | A move that was stuck for eight minutes grew the directory to 22 MiB, and its calls timed out. Seen once. | `directory/` |
 | After repeated pauses of one leader, purges of two shards get `CUTOFF_TIMEOUT` for over 1.5 s. Seen on a busy machine, also at `c2d327b`. | `coordinator/cutoff.go` |
@@ -51,7 +49,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bug-recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/state_memory.go` |
-| Two recoveries [get the same epoch](bug-epoch-wrong-clock.md), or assign [the same node ID](bug-recovery-conflict-unresolved.md), by chance. | `store/given_up.go` |
 | A panic [loses the queued log records](bug-blocked-standard-error.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
 

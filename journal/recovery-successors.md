@@ -1,0 +1,43 @@
+# A recovery founds a successor
+
+## The problem
+
+`tidemark recover` let single shards elect leaders without their missing voters, and the cluster kept its ID. A missing disk could then return with
+committed entries that the recovery had given up. Epochs and lineages ordered such histories in replicas, snapshots, catalogs, routes and receipts.
+About twenty entries of this journal are bugs of that mechanism, and [two recoveries that did not know each other](bug-recovery-conflict-unresolved.md) could not
+always be ordered. Lineages also assumed that a shard keeps its start key for ever, which rules out merges.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ban the missing nodes by ID | Rejected by argument. An old copy of a survivor's disk lacks the ban, and is not banned itself. |
+| A new cluster ID, planned from the running nodes | Rejected by argument. Healthy shards split and move between the reports and the switch. The live plan remains as the preview, so most refusals freeze nothing. |
+| A new cluster ID, with the existing permits | Rejected by argument. A permit names incarnations, so each restart voids it, and a replica without a copy has none. |
+| Keep one replica of each shard, and copy it | Rejected by argument. It copies all data after a mere power loss. |
+| Ballots between concurrent commands | Not needed. Delivery in the order of node IDs acts as a lock order. |
+| Freeze, plan, restart, and two permanent election rules | Chosen. [Architecture](../docs/architecture.md#recovery) describes it. |
+
+Permits became unnecessary because a successor starts without promises. An excluded voter has acknowledged nothing in it, and a damaged one has lost nothing
+that it acknowledged in it.
+
+The plan counts the whole selected log as committed. The planner then knows each final descriptor, and can add an entry. That ended four outages:
+[the joint configuration](bug-joint-configuration-stall.md), [the corrupt child](bug-corrupt-child-blocks-recover.md), [the corrupt parent](bug-corrupt-parent-blocks-recover.md) and
+[the erased voter](bug-power-loss-waits-for-erased-voter.md).
+
+## Wrong guesses
+
+- **The newest log has every committed entry.** Not once a quorum is gone: a later term can have committed an older entry at the same index. The planner starts from the highest commit index.
+- **A log has every purge up to its last timestamp.** Earlier releases assumed that too. A deposed leader's uncommitted entries can be later than a purge that it lacks.
+  The plan stores the timestamp at the commit index, and names the purges beyond it.
+- **The first endpoint identifies the cluster.** The model of concurrent commands found it alone in the successor of a run that had lost the race.
+- **One survey is consistent.** At seed 5,886 a survey saw one node with a plan, and the others before they froze, and so excluded a healthy node. The command checks again after its own freezes.
+- **A split has a child.** The store narrowed a parent's reserved span only when it started children.
+- **The log can be written without the loop.** That held in the simulation and on tmpfs. On ext4 a direct write completes on the loop, so each node that discarded a replica exited.
+  A model tester found it on real processes.
+- **A node ID belongs to a disk.** In 13 of 5,000 simulation seeds, a node repeated its registration in the successor, and got the ID that the recovery had excluded.
+
+## Cost
+
+Every shard stops for a recovery of one. Missing nodes must be emptied. A shard that has lost its majority blocks the recovery of all others, which earlier
+releases allowed. The plan could replace such voters with one more entry; that was not built. Nodes keep every plan, with one record for each shard.
