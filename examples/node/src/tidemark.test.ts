@@ -340,7 +340,7 @@ test("a purge with a seal has a fence that a later removal of the seal makes sta
     const method = `/tidemark.v1.KeyValue/${name}`;
     const forwardCall: grpc.handleUnaryCall<Buffer, Buffer> = (call, done) => {
       if (name === "Write" && writeErrors.length === 0) {
-        runSealCommand("remove", "--prefix", "sealed/");
+        runSealCommand("remove", "--all", "--prefix", "sealed/");
       }
       node.makeUnaryRequest(method, keepBytes, keepBytes, call.request, (error, response) => {
         if (name === "Write") {
