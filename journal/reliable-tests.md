@@ -35,6 +35,7 @@ Four processes that spin all the time found nothing.
 | `TestGoldenClusters` | An overlay of package `time` that adds 1,900 days | It expected a hold to expire by the date, but the nodes must also run for its duration. It would have failed seven days after an archive's creation. |
 | `TestCorrectDatabasePassesTwice` | Starvation | A busy checker drops tenants. |
 | `outage`, with the race detector | Starvation | Latency counts from the schedule, so it grows for ever on a machine below the offered rate. |
+| `checkpoint`, with the race detector | All steps at once on 11 busy cores | Reading every replica took longer than its history of 10 s. A hold now covers that read. |
 | `promotion` | Earlier failures | An election during the setup repeated it, up to five times. A hook now drops the other nodes' vote requests. |
 | `TestMultiGetEnforcesItsLimits`, with the race detector | Starvation | Leaders changed faster than 16 MiB arrived, and the Go client moved each read after 150 ms: 221 moves in one run. It took 168 s alone, and failed after 300 s beside other packages. A read now doubles that delay from its third move on, and three runs alone took 38 to 50 s. |
 | `TestLocalClusterLifecycle` | Reading | Garbage collection ended the reservations of its ports, which another test could take while the nodes were stopped. |

@@ -62,10 +62,7 @@ func runErasure(harness *Harness) {
 		run.eraseWithNodeDown()
 		run.eraseAfterDestruction()
 		harness.RestoreCluster()
-		// Reading every replica at one timestamp can take longer than the history.
-		run.setHold(client.NewTimestamp(time.Now()).Add(-time.Second), verifyTimeout)
 		harness.FinishLoad()
-		run.setHold(0, 0)
 	}
 	harness.ExpectAtLeast("kept_value_file_count", float64(len(run.findFiles("erasure/b/kept"))), local.DefaultNodeCount)
 }
@@ -228,21 +225,13 @@ func (run *erasureRun) eraseAfterSplitAndMove() {
 	}
 }
 
-// setHold replaces the scenario's GC hold. A zero duration releases it.
-func (run *erasureRun) setHold(timestamp client.Timestamp, duration time.Duration) {
-	_, err := pb.NewPurgesClient(run.Connection).ChangeSettings(run.Context, &pb.ChangePurgeSettingsRequest{
-		HoldId: "scenario", HoldTimestamp: uint64(timestamp), HoldSeconds: uint32(duration / time.Second),
-	})
-	run.RequireNoError(err, "set a GC hold")
-}
-
 func (run *erasureRun) eraseUnderHold() {
 	run.PrintProgress("purging under a GC hold that expires")
 	const key = "erasure/d/held"
 	// The latest timestamp of an idle shard is as old as the previous hold, so it is not used.
 	before, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{Timestamp: client.NewTimestamp(time.Now())})
 	run.RequireNoError(err, "read the value")
-	run.setHold(before.ReadTimestamp, run.deadline+5*time.Second)
+	run.RequireNoError(run.setGCHold(before.ReadTimestamp, run.deadline+5*time.Second), "set a GC hold")
 	result := run.purgePrefixes(key)
 	run.requireDelayed(result, key, pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD)
 	if held, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{Timestamp: before.ReadTimestamp}); !held.Found {

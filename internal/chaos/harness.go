@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -59,6 +60,8 @@ type Harness struct {
 	startTime     time.Time
 	clusterCount  int
 	buffersWrites bool
+	// hasShortHistory is set if the cluster collects old versions during the run.
+	hasShortHistory bool
 
 	// mutex guards the fields below, and Progress.
 	mutex       sync.Mutex
@@ -119,6 +122,7 @@ func (harness *Harness) StartCluster(config ClusterConfig) {
 	harness.FinishCluster()
 	harness.clusterCount++
 	harness.buffersWrites = config.LosesUnsyncedWrites
+	harness.hasShortHistory = slices.ContainsFunc(config.Settings, func(flag string) bool { return strings.HasPrefix(flag, "--history=") })
 	harness.faults, harness.connections, harness.downNodes = map[*local.Node]*Faults{}, map[*local.Node]*grpc.ClientConn{}, map[*local.Node]bool{}
 	if config.SplitKeys == nil {
 		config.SplitKeys = workload.GetSplitKeys(config.Load, config.ShardCount)
@@ -202,11 +206,25 @@ func (harness *Harness) ExpectOnlyCutoffTimeouts(measurement workload.Measuremen
 
 // VerifyRows passes every replica's rows at timestamp, or at the latest state if that is zero, to the checker.
 func (harness *Harness) VerifyRows(timestamp client.Timestamp) (rowCount int) {
+	if harness.hasShortHistory { // Reading every replica at one timestamp can take longer than the history.
+		harness.WaitUntil("the history is held", recoveryTimeout, func() error {
+			return harness.setGCHold(client.NewTimestamp(time.Now()).Add(-time.Second), verifyTimeout)
+		})
+		defer harness.WaitUntil("the hold is released", recoveryTimeout, func() error { return harness.setGCHold(0, 0) })
+	}
 	ctx, cancel := context.WithTimeout(harness.Context, verifyTimeout)
 	defer cancel()
 	rowCount, err := harness.Runner.VerifyRows(ctx, workload.VerifyOptions{Timestamp: timestamp, ReadsEveryReplica: true})
 	harness.RequireNoError(err, "read the rows back")
 	return rowCount
+}
+
+// setGCHold replaces the scenario's GC hold. A zero duration releases it.
+func (harness *Harness) setGCHold(timestamp client.Timestamp, duration time.Duration) error {
+	_, err := pb.NewPurgesClient(harness.Connection).ChangeSettings(harness.Context, &pb.ChangePurgeSettingsRequest{
+		HoldId: "scenario", HoldTimestamp: uint64(timestamp), HoldSeconds: uint32(duration / time.Second),
+	})
+	return err
 }
 
 // FinishLoad stops the load, reads its rows back from every replica and returns the checker's report.
