@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ The writes and purges that only they and the missing nodes had logged are lost f
 rows can disappear, and purged rows can return.
 If a file of theirs was only absent, put it back first: the recovery discards what depends on it.`
 
+const directoryLossRisk = `A loss on the directory's nodes can also undo recent changes of roles, holds and purge limits.
+Check 'tidemark role list', 'hold list' and 'purge settings' at once afterwards: the rows of a lost hold are erased.`
+
 const finishStatement = `By finishing the recovery, you state that:
   1. Every disk that is not in cluster %d, with its copies, is wiped or destroyed. Purges can then be reported as erased.
   2. Each named purge that may have begun before the recovery was rerun with its first cutoff, or will never be rerun.
@@ -41,7 +45,7 @@ const (
 	// nodeStartTimeout bounds the whole command's wait for nodes that read their files.
 	nodeStartTimeout     = 30 * time.Minute
 	recoveryPollInterval = 100 * time.Millisecond
-	// recoveryAttemptCount covers the calls that break while a node restarts.
+	// recoveryAttemptCount is the number of calls after which a node with a closed port counts as missing.
 	recoveryAttemptCount = 4
 )
 
@@ -65,11 +69,22 @@ func newRecoverCommand(app *app) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "accept the risk without being asked")
 	finish.Flags().BoolVar(&isConfirmed, "yes", false, "make the statement without being asked")
-	command.AddCommand(finish, &cobra.Command{
+	var destroyedNodeIDs []uint
+	cancel := &cobra.Command{
 		Use: "cancel", Short: "Let the nodes that an interrupted recovery has frozen run again", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return app.cancelRecovery(command.Context()) },
-	})
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.cancelRecovery(command.Context(), destroyedNodeIDs)
+		},
+	}
+	cancel.Flags().UintSliceVar(&destroyedNodeIDs, "destroyed-nodes", nil, "do not wait for the nodes with these `IDs`, whose disks no longer exist")
+	command.AddCommand(finish, cancel)
 	return command
+}
+
+// isPortOpen holds for a node that restarts within its process, however long it takes to close its files.
+func isPortOpen(ctx context.Context, address string) bool {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return err == nil && connection.Close() == nil
 }
 
 // runOperator calls use with an operator for the cluster at --endpoints. A node that refuses a call ends the run, because it is not missing.
@@ -80,19 +95,19 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	callNode := func(address string, request *recovery.Request) (*recovery.Report, error) {
+	callNode := func(ctx context.Context, address string, request *recovery.Request) (*recovery.Report, error) {
 		channel, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy())
 		if err != nil {
 			return nil, err
 		}
 		defer channel.Close()
-		ctx, cancel := app.newRequestContext(ctx)
-		defer cancel()
 		return recoverypb.NewRecoveryClient(channel).Step(ctx, request, grpc.MaxCallRecvMsgSize(maxAdminResponseBytes))
 	}
 	callWithRetries := func(address string, request *recovery.Request) *recovery.Report {
-		for range recoveryAttemptCount {
-			switch report, err := callNode(address, request); status.Code(err) {
+		ctx, cancel := app.newRequestContext(ctx)
+		defer cancel()
+		for attempt := 0; attempt < recoveryAttemptCount || isPortOpen(ctx, address); attempt++ {
+			switch report, err := callNode(ctx, address, request); status.Code(err) {
 			case codes.OK, codes.DeadlineExceeded:
 				return report
 			case codes.Unavailable:
@@ -183,8 +198,8 @@ func needsRecovery(cluster *pb.ClusterStatus, preview *recovery.Plan) bool {
 
 func (app *app) printRecoveryRisks(survey *recovery.Survey) {
 	plan := survey.Preview
-	app.printProgress("%s\n\nThe successor of cluster %d gets %s. Missing nodes: %v.",
-		recoveryRisk, plan.PredecessorId, formatCount(len(plan.Members), "node"), survey.ListMissingNodes())
+	app.printProgress("%s\n%s\n\nThe successor of cluster %d gets %s. Missing nodes: %v.",
+		recoveryRisk, directoryLossRisk, plan.PredecessorId, formatCount(len(plan.Members), "node"), survey.ListMissingNodes())
 	var dataLossNodeIDs []uint32
 	for _, member := range plan.Members {
 		if member.HasLostData {
@@ -289,12 +304,13 @@ func (app *app) finishRecovery(ctx context.Context, isConfirmed bool) error {
 	})
 }
 
-func (app *app) cancelRecovery(ctx context.Context) error {
+func (app *app) cancelRecovery(ctx context.Context, destroyedNodeIDs []uint) error {
+	isDestroyed := func(id identity.NodeID) bool { return slices.Contains(destroyedNodeIDs, uint(id)) }
 	var record struct {
 		NodeCount int `json:"unfrozen_node_count"`
 	}
 	err := app.runOperator(ctx, func(operator *recovery.Operator) (err error) {
-		record.NodeCount, err = operator.CancelRecovery()
+		record.NodeCount, err = operator.CancelRecovery(isDestroyed)
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,7 @@ type NodeState struct {
 	// These are described in recoverypb.NodeState.
 	IsPlanPending bool
 	FreezeToken   uint64
+	Runs          []*recoverypb.Run
 }
 
 func locateFile(fileSystem env.FS, dataDirectory string) statefile.File {
@@ -43,12 +45,12 @@ func ReadNodeState(fileSystem env.FS, dataDirectory string, owner identity.Owner
 	if err != nil {
 		return NodeState{}, fmt.Errorf("read the cluster's recoveries: %w", err)
 	}
-	return NodeState{owner, stored.Plans, stored.IsPlanPending, stored.FreezeToken}, nil
+	return NodeState{owner, stored.Plans, stored.IsPlanPending, stored.FreezeToken, stored.Runs}, nil
 }
 
 // Write makes the state durable.
 func (state NodeState) Write(fileSystem env.FS, dataDirectory string) error {
-	stored := &recoverypb.NodeState{Plans: state.History, IsPlanPending: state.IsPlanPending, FreezeToken: state.FreezeToken}
+	stored := &recoverypb.NodeState{Plans: state.History, IsPlanPending: state.IsPlanPending, FreezeToken: state.FreezeToken, Runs: state.Runs}
 	return locateFile(fileSystem, dataDirectory).WriteMessage(stored)
 }
 
@@ -63,22 +65,36 @@ func (state NodeState) HandleRequest(request *Request, random uint64) (next Node
 	switch isFrozen := state.FreezeToken != 0; {
 	case request.ClusterId == 0 || request.ClusterId != uint64(state.GetClusterID()):
 		return state, false
-	case request.Freeze && !isFrozen:
-		state.FreezeToken = random | 1
-	case request.Unfreeze && isFrozen:
-		state.FreezeToken = 0
+	case request.Freeze && (!isFrozen || request.Run != nil && !containsRun(state.Runs, request.Run)):
+		state.FreezeToken = cmp.Or(state.FreezeToken, random|1)
+		if request.Run != nil {
+			state.Runs = append(slices.Clip(state.Runs), request.Run)
+		}
+	case request.Unfreeze && isFrozen && request.Run.GetSuccessorId() == getLastRun(state.Runs).GetSuccessorId():
+		state.FreezeToken, state.Runs = 0, nil
 	case isFrozen && request.Plan.FindMember(state.Owner.NodeID).GetFreezeToken() == state.FreezeToken:
-		state.History, state.IsPlanPending, state.FreezeToken = append(slices.Clip(state.History), request.Plan), true, 0
+		state.History, state.IsPlanPending, state.FreezeToken, state.Runs = append(slices.Clip(state.History), request.Plan), true, 0, nil
 	default:
 		return state, false
 	}
 	return state, true
 }
 
+func containsRun(runs []*recoverypb.Run, run *recoverypb.Run) bool {
+	return slices.ContainsFunc(runs, func(other *recoverypb.Run) bool { return other.SuccessorId == run.SuccessorId })
+}
+
+func getLastRun(runs []*recoverypb.Run) *recoverypb.Run {
+	if len(runs) == 0 {
+		return nil
+	}
+	return runs[len(runs)-1]
+}
+
 // MakeReport returns the report of a node that has not read its files.
 func (state NodeState) MakeReport() *Report {
 	return &Report{
 		NodeId: uint32(state.Owner.NodeID), ClusterIds: append(state.History.ListPredecessorIDs(), uint64(state.GetClusterID())),
-		FreezeToken: state.FreezeToken, IsStarting: true,
+		FreezeToken: state.FreezeToken, Runs: state.Runs, IsStarting: true,
 	}
 }

@@ -199,7 +199,14 @@ func listAddresses(reports []*Report) (addresses []string) {
 // After an error they may be frozen until another run, or CancelRecovery.
 func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*Plan, error) {
 	confirmed := survey.Preview
-	reports, err := operator.collectReports(listAddresses(survey.Reports), &Request{ClusterId: confirmed.PredecessorId, Freeze: true})
+	first := confirmed.Members[0]
+	request := &Request{ClusterId: confirmed.PredecessorId, Freeze: true, Run: &recoverypb.Run{SuccessorId: successorID, FirstNodeId: first.NodeId}}
+	// CancelRecovery relies on the first member being frozen before any other records the run.
+	firstReport := operator.SendRequest([]string{first.Address}, request)[0]
+	if firstReport == nil {
+		return nil, fmt.Errorf("node %d at %s no longer answers", first.NodeId, first.Address)
+	}
+	reports, err := operator.collectReports(listAddresses(survey.Reports), request)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +215,8 @@ func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*P
 		switch {
 		case index < 0:
 			return nil, fmt.Errorf("node %d at %s no longer answers", member.NodeId, member.Address)
-		case reports[index].GetClusterID() != confirmed.PredecessorId || reports[index].FreezeToken == 0:
+		case reports[index].GetClusterID() != confirmed.PredecessorId, !containsRun(reports[index].Runs, request.Run),
+			member == first && reports[index].FreezeToken != firstReport.FreezeToken:
 			return nil, newInterferenceError(reports[index])
 		case reports[index].HasLostData && !member.HasLostData:
 			return nil, fmt.Errorf("node %d has found a loss of data since the recovery was confirmed", member.NodeId)
@@ -246,25 +254,4 @@ func (operator *Operator) deliverPlan(plan *Plan, reports []*Report) error {
 		}
 	}
 	return nil
-}
-
-// CancelRecovery lets the frozen nodes run again in their cluster, and returns their number. It refuses once a node has stored their plan.
-func (operator *Operator) CancelRecovery() (nodeCount int, _ error) {
-	reports, _, err := operator.discoverNodes()
-	if err != nil {
-		return 0, err
-	}
-	frozen := slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.FreezeToken == 0 })
-	for _, holder := range reports {
-		if slices.ContainsFunc(frozen, func(report *Report) bool { return isWaitingFor(report, holder.Plan) }) {
-			return 0, fmt.Errorf("node %d is already in the successor %d, so the recovery can only be completed", holder.NodeId, holder.GetClusterID())
-		}
-	}
-	for _, report := range frozen {
-		if operator.SendRequest([]string{report.Address}, &Request{ClusterId: report.GetClusterID(), Unfreeze: true})[0] == nil {
-			return nodeCount, fmt.Errorf("node %d at %s no longer answers", report.NodeId, report.Address)
-		}
-		nodeCount++
-	}
-	return nodeCount, nil
 }

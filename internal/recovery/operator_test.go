@@ -138,13 +138,13 @@ func TestCancelUnfreezesOnlyUntilANodeHasThePlan(t *testing.T) {
 		return plan
 	}
 	stalePlan := freezeAndPlan()
-	nodeCount, err := operator.CancelRecovery()
+	nodeCount, err := operator.CancelRecovery(isNeverDestroyed)
 	require.NoError(t, err)
 	require.Equal(t, 5, nodeCount)
 
 	plan := freezeAndPlan()
 	require.EqualValues(t, 1, model.handleRequest("1", &Request{ClusterId: 1, Plan: stalePlan}).GetClusterID(), "the node has run since its report")
 	require.EqualValues(t, 2, model.handleRequest("1", &Request{ClusterId: 1, Plan: plan}).GetClusterID())
-	_, err = operator.CancelRecovery()
+	_, err = operator.CancelRecovery(isNeverDestroyed)
 	require.ErrorContains(t, err, "can only be completed")
 }

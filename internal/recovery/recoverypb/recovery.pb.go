@@ -23,13 +23,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Request changes nothing unless cluster_id is the node's. At most one other field is set.
+// Request changes nothing unless cluster_id is the node's. At most one of freeze, unfreeze and plan is set.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Freeze        bool                   `protobuf:"varint,2,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Unfreeze      bool                   `protobuf:"varint,3,opt,name=unfreeze,proto3" json:"unfreeze,omitempty"`
-	Plan          *Plan                  `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Freeze    bool                   `protobuf:"varint,2,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Unfreeze  bool                   `protobuf:"varint,3,opt,name=unfreeze,proto3" json:"unfreeze,omitempty"`
+	Plan      *Plan                  `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	// With freeze: the sender. With unfreeze: the last of the node's runs, without which it stays frozen.
+	Run           *Run `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,67 @@ func (x *Request) GetPlan() *Plan {
 	return nil
 }
 
+func (x *Request) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// Run is one execution of "tidemark recover" that freezes nodes.
+type Run struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SuccessorId uint64                 `protobuf:"fixed64,1,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The member with the lowest ID. It freezes first, and stores the run's plan before any other node.
+	FirstNodeId   uint32 `protobuf:"varint,2,opt,name=first_node_id,json=firstNodeId,proto3" json:"first_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Run) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return 0
+}
+
+func (x *Run) GetFirstNodeId() uint32 {
+	if x != nil {
+		return x.FirstNodeId
+	}
+	return 0
+}
+
 // Position identifies a log entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -103,7 +166,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +178,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[1]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +191,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -167,14 +230,16 @@ type Report struct {
 	NextNodeId  uint32 `protobuf:"varint,10,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
 	NextShardId uint64 `protobuf:"varint,11,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	// The node has recorded a loss that is not repaired.
-	HasLostData   bool `protobuf:"varint,12,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	HasLostData bool `protobuf:"varint,12,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	// As in NodeState. Set even if is_starting.
+	Runs          []*Run `protobuf:"bytes,13,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +251,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[2]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +264,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetNodeId() uint32 {
@@ -286,6 +351,13 @@ func (x *Report) GetHasLostData() bool {
 	return false
 }
 
+func (x *Report) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Log describes one replica's checkpoint and log.
 type Log struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +381,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +393,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +406,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Log) GetShardId() uint64 {
@@ -412,7 +484,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +496,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +509,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Change) GetIndex() uint64 {
@@ -479,7 +551,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +563,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +576,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Contents) GetHighestTimestamp() uint64 {
@@ -562,7 +634,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +646,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +659,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Plan) GetPredecessorId() uint64 {
@@ -651,7 +723,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +735,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +748,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetNodeId() uint32 {
@@ -732,7 +804,7 @@ type ShardPlan struct {
 
 func (x *ShardPlan) Reset() {
 	*x = ShardPlan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +816,7 @@ func (x *ShardPlan) String() string {
 func (*ShardPlan) ProtoMessage() {}
 
 func (x *ShardPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +829,7 @@ func (x *ShardPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlan.ProtoReflect.Descriptor instead.
 func (*ShardPlan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardPlan) GetShard() *tidemarkpb.ShardDescriptor {
@@ -831,14 +903,16 @@ type NodeState struct {
 	// The node has yet to change its files as the last plan says.
 	IsPlanPending bool `protobuf:"varint,2,opt,name=is_plan_pending,json=isPlanPending,proto3" json:"is_plan_pending,omitempty"`
 	// If not zero, the node runs no replica, so its report stays true. Each freeze draws a new token.
-	FreezeToken   uint64 `protobuf:"fixed64,3,opt,name=freeze_token,json=freezeToken,proto3" json:"freeze_token,omitempty"`
+	FreezeToken uint64 `protobuf:"fixed64,3,opt,name=freeze_token,json=freezeToken,proto3" json:"freeze_token,omitempty"`
+	// The runs that may have made a plan with freeze_token, oldest first.
+	Runs          []*Run `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +924,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +937,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeState) GetPlans() []*Plan {
@@ -887,20 +961,31 @@ func (x *NodeState) GetFreezeToken() uint64 {
 	return 0
 }
 
+func (x *NodeState) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 var File_internal_recovery_recoverypb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x8c\x01\n" +
+	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xb9\x01\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06freeze\x18\x02 \x01(\bR\x06freeze\x12\x1a\n" +
 	"\bunfreeze\x18\x03 \x01(\bR\bunfreeze\x12.\n" +
-	"\x04plan\x18\x04 \x01(\v2\x1a.tidemark.recovery.v1.PlanR\x04plan\"4\n" +
+	"\x04plan\x18\x04 \x01(\v2\x1a.tidemark.recovery.v1.PlanR\x04plan\x12+\n" +
+	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\"L\n" +
+	"\x03Run\x12!\n" +
+	"\fsuccessor_id\x18\x01 \x01(\x06R\vsuccessorId\x12\"\n" +
+	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcf\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x03\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -917,7 +1002,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"nextNodeId\x12\"\n" +
 	"\rnext_shard_id\x18\v \x01(\x04R\vnextShardId\x12\"\n" +
-	"\rhas_lost_data\x18\f \x01(\bR\vhasLostData\"\x87\x03\n" +
+	"\rhas_lost_data\x18\f \x01(\bR\vhasLostData\x12-\n" +
+	"\x04runs\x18\r \x03(\v2\x19.tidemark.recovery.v1.RunR\x04runs\"\x87\x03\n" +
 	"\x03Log\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -966,11 +1052,12 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fkept_through\x18\a \x01(\x06R\vkeptThrough\x12+\n" +
 	"\x11unresolved_purges\x18\b \x03(\tR\x10unresolvedPurges\x12\x1f\n" +
 	"\vkept_purges\x18\t \x03(\tR\n" +
-	"keptPurges\"\x88\x01\n" +
+	"keptPurges\"\xb7\x01\n" +
 	"\tNodeState\x120\n" +
 	"\x05plans\x18\x01 \x03(\v2\x1a.tidemark.recovery.v1.PlanR\x05plans\x12&\n" +
 	"\x0fis_plan_pending\x18\x02 \x01(\bR\risPlanPending\x12!\n" +
-	"\ffreeze_token\x18\x03 \x01(\x06R\vfreezeToken2O\n" +
+	"\ffreeze_token\x18\x03 \x01(\x06R\vfreezeToken\x12-\n" +
+	"\x04runs\x18\x04 \x03(\v2\x19.tidemark.recovery.v1.RunR\x04runs2O\n" +
 	"\bRecovery\x12C\n" +
 	"\x04Step\x12\x1d.tidemark.recovery.v1.Request\x1a\x1c.tidemark.recovery.v1.ReportB:Z8github.com/wilvane/tidemark/internal/recovery/recoverypbb\x06proto3"
 
@@ -986,49 +1073,53 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: tidemark.recovery.v1.Request
-	(*Position)(nil),                   // 1: tidemark.recovery.v1.Position
-	(*Report)(nil),                     // 2: tidemark.recovery.v1.Report
-	(*Log)(nil),                        // 3: tidemark.recovery.v1.Log
-	(*Change)(nil),                     // 4: tidemark.recovery.v1.Change
-	(*Contents)(nil),                   // 5: tidemark.recovery.v1.Contents
-	(*Plan)(nil),                       // 6: tidemark.recovery.v1.Plan
-	(*Member)(nil),                     // 7: tidemark.recovery.v1.Member
-	(*ShardPlan)(nil),                  // 8: tidemark.recovery.v1.ShardPlan
-	(*NodeState)(nil),                  // 9: tidemark.recovery.v1.NodeState
-	(*tidemarkpb.NodeAddress)(nil),     // 10: tidemark.v1.NodeAddress
-	(*tidemarkpb.ShardDescriptor)(nil), // 11: tidemark.v1.ShardDescriptor
-	(*shardpb.Command)(nil),            // 12: tidemark.shard.v1.Command
-	(*shardpb.Split)(nil),              // 13: tidemark.shard.v1.Split
+	(*Run)(nil),                        // 1: tidemark.recovery.v1.Run
+	(*Position)(nil),                   // 2: tidemark.recovery.v1.Position
+	(*Report)(nil),                     // 3: tidemark.recovery.v1.Report
+	(*Log)(nil),                        // 4: tidemark.recovery.v1.Log
+	(*Change)(nil),                     // 5: tidemark.recovery.v1.Change
+	(*Contents)(nil),                   // 6: tidemark.recovery.v1.Contents
+	(*Plan)(nil),                       // 7: tidemark.recovery.v1.Plan
+	(*Member)(nil),                     // 8: tidemark.recovery.v1.Member
+	(*ShardPlan)(nil),                  // 9: tidemark.recovery.v1.ShardPlan
+	(*NodeState)(nil),                  // 10: tidemark.recovery.v1.NodeState
+	(*tidemarkpb.NodeAddress)(nil),     // 11: tidemark.v1.NodeAddress
+	(*tidemarkpb.ShardDescriptor)(nil), // 12: tidemark.v1.ShardDescriptor
+	(*shardpb.Command)(nil),            // 13: tidemark.shard.v1.Command
+	(*shardpb.Split)(nil),              // 14: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
-	6,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
-	6,  // 1: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
-	10, // 2: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
-	3,  // 3: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
-	11, // 4: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
-	11, // 5: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
-	1,  // 6: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
-	4,  // 7: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
-	5,  // 8: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
-	12, // 9: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
-	5,  // 10: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	7,  // 11: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	8,  // 12: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
-	11, // 13: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	1,  // 14: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	1,  // 15: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	13, // 16: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	6,  // 17: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	0,  // 18: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	2,  // 19: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	19, // [19:20] is the sub-list for method output_type
-	18, // [18:19] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
+	1,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
+	7,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
+	11, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
+	4,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
+	12, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
+	1,  // 6: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
+	12, // 7: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 8: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
+	5,  // 9: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
+	6,  // 10: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
+	13, // 11: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
+	6,  // 12: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
+	8,  // 13: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	9,  // 14: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	12, // 15: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 16: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	2,  // 17: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	14, // 18: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	7,  // 19: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	1,  // 20: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 21: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	3,  // 22: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	22, // [22:23] is the sub-list for method output_type
+	21, // [21:22] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1042,7 +1133,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
