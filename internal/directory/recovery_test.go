@@ -187,14 +187,3 @@ func TestStoppedVoterWhoseRegistrationWasGivenUpIsReplaced(t *testing.T) {
 	})
 	cluster.waitUntil("every voter runs", time.Minute, func() bool { return cluster.isFullyReplicated(5) })
 }
-
-// The answer to the first registration is lost, so the node has no disk that the recovery could exclude.
-func TestRegistrationThatIsRepeatedInTheSuccessorGetsANewID(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
-	first, failure := cluster.register("token", directory.CurrentVersion)
-	require.Nil(t, failure)
-	cluster.recoverLiveNodes()
-	second, failure := cluster.register("token", directory.CurrentVersion)
-	require.Nil(t, failure)
-	require.Greater(t, second.NodeId, first.NodeId)
-}

@@ -24,7 +24,7 @@ func (service *service) registerNode(transaction *transaction, request *director
 		return &directorypb.ServiceResponse{Error: newInvalidError(
 			"the cluster has replication factor 1, and admits no second node; export its rows, and import them into a new cluster")}
 	}
-	if !isRegistered || transaction.getNode(id).GetToken() != request.Token {
+	if !isRegistered {
 		cluster := transaction.editCluster()
 		id = identity.NodeID(cluster.NextNodeId)
 		cluster.NextNodeId++

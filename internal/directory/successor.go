@@ -94,8 +94,7 @@ func (transaction *transaction) adoptPlan(recoveries recovery.History) {
 	}
 	for _, node := range transaction.listNodes() {
 		if id := identity.NodeID(node.Id); plan.FindMember(id) == nil && !node.IsErased {
-			edited := transaction.editNode(id) // A node that is still joining registers its token again.
-			edited.State, edited.Token = pb.NodeState_NODE_STATE_DESTROYED, ""
+			transaction.editNode(id).State = pb.NodeState_NODE_STATE_DESTROYED
 		}
 	}
 	cluster := transaction.editCluster()

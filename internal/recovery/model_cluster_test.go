@@ -79,10 +79,11 @@ type modelCluster struct {
 	// committed has the last committed entry of each shard.
 	committed          map[uint64]*modelEntry
 	clock, nextShardID uint64
+	mergeCount         int
 }
 
 func newModelCluster(seed uint64) *modelCluster {
-	cluster := &modelCluster{rand.New(rand.NewPCG(seed, 0)), map[identity.NodeID]modelDisk{}, map[uint64]*modelEntry{}, 0, 3}
+	cluster := &modelCluster{rand.New(rand.NewPCG(seed, 0)), map[identity.NodeID]modelDisk{}, map[uint64]*modelEntry{}, 0, 3, 0}
 	for node := range identity.NodeID(modelNodeCount) {
 		cluster.disks[node+1] = modelDisk{}
 	}
@@ -206,7 +207,7 @@ func (cluster *modelCluster) makeMoveStep(leader identity.NodeID, descriptor *pb
 	}}}
 }
 
-// mergeRightNeighbor models a merge as one step of two shards with the same voters, whose result has a generation above both.
+// mergeRightNeighbor models a merge as one step of two shards that the same voters have fully applied. The result has a generation above both.
 // The product does not merge shards yet.
 func (cluster *modelCluster) mergeRightNeighbor(left *modelEntry) {
 	for _, id := range slices.Sorted(maps.Keys(cluster.committed)) {
@@ -217,17 +218,21 @@ func (cluster *modelCluster) mergeRightNeighbor(left *modelEntry) {
 		if len(left.descriptor.End) == 0 || !bytes.Equal(left.descriptor.End, right.descriptor.Start) || !hasSameVoters || cluster.hasPendingSplit(right) {
 			continue
 		}
+		for _, member := range left.descriptor.Replicas {
+			if disk := cluster.disks[member.GetNode()]; disk != nil && (disk[id].commit != right || disk[left.descriptor.Id].commit != left) {
+				return
+			}
+		}
 		cluster.clock++
 		merged := left.appendCommand(shard.InitialTerm+cluster.clock, cluster.clock, nil)
 		merged.descriptor = proto.CloneOf(left.descriptor)
 		merged.descriptor.End, merged.descriptor.Generation = right.descriptor.End, max(left.descriptor.Generation, right.descriptor.Generation)+1
 		merged.writes = slices.Concat(listOwnWrites(left), listOwnWrites(right))
 		for _, member := range left.descriptor.Replicas {
-			maps.DeleteFunc(cluster.disks[member.GetNode()], func(_ uint64, other modelReplica) bool {
-				return isOverlapping(other.commit.descriptor, right.descriptor) && other.commit.descriptor.Id != left.descriptor.Id
-			})
+			delete(cluster.disks[member.GetNode()], id)
 		}
 		delete(cluster.committed, id)
+		cluster.mergeCount++
 		cluster.installEverywhere(merged)
 		return
 	}
@@ -246,13 +251,13 @@ func (cluster *modelCluster) replicateLog(from, to identity.NodeID, id uint64) {
 	switch {
 	case disk == nil || member == nil || from == to || follower.term > leader.term:
 	case follower.id == member.Id:
-		if sent := leader.last.getAncestor(leader.last.index - uint64(cluster.random.IntN(4)/3)); !follower.last.hasAncestor(sent) {
+		sent := leader.last.getAncestor(leader.last.index - uint64(cluster.random.IntN(4)/3))
+		if !follower.last.hasAncestor(sent) {
 			follower.last = sent
 		}
 		follower.term, follower.isLeader = leader.term, false
-		if disk[id] = follower; follower.last.hasAncestor(leader.commit) {
-			cluster.applyThrough(to, id, leader.commit)
-		}
+		disk[id] = follower
+		cluster.applyThrough(to, id, leader.commit.getAncestor(sent.index))
 	case cluster.committed[id].descriptor.FindReplica(to).GetId() == member.Id && !disk.hasOverlap(leader.commit.descriptor):
 		disk[id] = modelReplica{id: member.Id, term: leader.term, base: leader.commit, commit: leader.commit, last: leader.commit}
 	}

@@ -30,9 +30,10 @@ func TestPlansOfRandomClusters(t *testing.T) {
 			isRunning, err = cluster.runRecoveryRound(counts)
 			require.NoError(t, err, "seed %d, round %d", seed, round)
 		}
+		counts["merges"] += cluster.mergeCount
 	}
 	t.Log(counts)
-	for _, name := range []string{"plans", "refusals", "planned splits", "kept logs", "children of logged splits", "joint configurations", "lost writes"} {
+	for _, name := range []string{"plans", "refusals", "planned splits", "kept logs", "children of logged splits", "joint configurations", "lost writes", "merges"} {
 		require.NotZero(t, counts[name], name)
 	}
 }
@@ -103,15 +104,18 @@ func (cluster *modelCluster) selectEntries(plan *Plan, counts map[string]int) (m
 			counts["shards without a usable replica"]++
 			continue
 		}
-		selected, applied := children[id], children[id]
+		selected := children[id]
 		for _, keptID := range append(slices.Clone(planned.KeptReplicaIds), planned.KeptLogReplicaId) {
 			node := identity.ReplicaID(keptID).GetNode()
-			switch replica := cluster.disks[node][id]; {
+			replica := cluster.disks[node][id]
+			if end := replica.last.getAncestor(planned.UsableEntry.Index); end != nil && !replica.isCorrupt && end.term == planned.UsableEntry.Term {
+				replica.last = end
+				cluster.disks[node][id] = replica
+			}
+			switch {
 			case !planned.Shard.FindReplica(node).IsVoter():
 			case !replica.isCorrupt && replica.last.getPosition().Compare(planned.UsableEntry) == 0:
-				if selected = replica.last; applied == nil || replica.commit.index < applied.index {
-					applied = replica.commit
-				}
+				selected = replica.last
 			case replica.isCorrupt && selected != nil && replica.last.hasAncestor(selected) && replica.base.index <= selected.index:
 				selected = replica.last
 				counts["kept logs"]++
@@ -124,7 +128,10 @@ func (cluster *modelCluster) selectEntries(plan *Plan, counts map[string]int) (m
 			selected = selected.appendCommand(selected.term, plan.StartTimestamp, &shardpb.Command{Kind: &shardpb.Command_Split{Split: planned.Split}})
 			counts["planned splits"]++
 		}
-		for entry := selected; entry != applied; entry = entry.previous {
+		for entry := selected; entry != nil; entry = entry.previous {
+			if !cluster.willApply(planned, entry) {
+				continue
+			}
 			for _, child := range entry.children {
 				children[child.descriptor.Id] = child
 				counts["children of logged splits"]++
@@ -138,6 +145,14 @@ func (cluster *modelCluster) selectEntries(plan *Plan, counts map[string]int) (m
 		}
 	}
 	return entries, nil
+}
+
+// willApply reports whether a member applies entry, which is in the selected log, after the recovery.
+func (cluster *modelCluster) willApply(planned *recoverypb.ShardPlan, entry *modelEntry) bool {
+	return entry.index > planned.UsableEntry.Index || slices.ContainsFunc(planned.KeptReplicaIds, func(id uint64) bool {
+		replica := cluster.disks[identity.ReplicaID(id).GetNode()][planned.Shard.Id]
+		return replica.commit.index < entry.index && replica.last.hasAncestor(entry)
+	})
 }
 
 func (cluster *modelCluster) checkKeptReplicas(planned *recoverypb.ShardPlan, selected *modelEntry) error {

@@ -24,12 +24,15 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// The messages are described in recovery.proto.
 type (
+	// Request is one step of the command on one node.
 	Request = recoverypb.Request
-	Report  = recoverypb.Report
-	Log     = recoverypb.Log
-	Plan    = recoverypb.Plan
+	// Report describes a node and its files.
+	Report = recoverypb.Report
+	// Log describes one replica.
+	Log = recoverypb.Log
+	// Plan founds a successor.
+	Plan = recoverypb.Plan
 )
 
 // ErrNoQuorum matches the refusal of a plan whose members are no quorum of a shard.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
@@ -86,13 +88,15 @@ func selectNewestLog(logs []*Log) *Log {
 type sourceSelector struct {
 	logsByShard map[uint64][]*Log
 	logsByNode  map[identity.NodeID][]*Log
-	sources     []*source
+	// isSplitOff has the shards whose source is a split in another log.
+	isSplitOff map[uint64]bool
+	sources    []*source
 }
 
 // selectSources returns a source for each shard that has a usable voter, or that the split in another source creates.
 // Their spans may overlap, and may leave gaps.
 func selectSources(logs []*Log) []*source {
-	selector := sourceSelector{logsByShard: map[uint64][]*Log{}, logsByNode: map[identity.NodeID][]*Log{}}
+	selector := sourceSelector{isSplitOff: map[uint64]bool{}, logsByShard: map[uint64][]*Log{}, logsByNode: map[identity.NodeID][]*Log{}}
 	for _, log := range logs {
 		selector.logsByShard[log.ShardId] = append(selector.logsByShard[log.ShardId], log)
 		selector.logsByNode[log.GetNode()] = append(selector.logsByNode[log.GetNode()], log)
@@ -107,11 +111,31 @@ func selectSources(logs []*Log) []*source {
 	return selector.sources
 }
 
-// listUsableVoters omits the learners, and the replicas whose log removes them. Neither could win an election.
-func (selector *sourceSelector) listUsableVoters(shardID uint64) []*Log {
-	return slices.DeleteFunc(slices.Clone(selector.logsByShard[shardID]), func(log *Log) bool {
-		return !log.IsUsable || !findMember(getLoggedDescriptor(log), log).IsVoter()
-	})
+// listUsableVoters omits the learners and the removed replicas, which could win no election.
+func (selector *sourceSelector) listUsableVoters(shardID uint64) (voters []*Log) {
+	for _, log := range selector.logsByShard[shardID] {
+		if !log.IsUsable {
+			continue
+		}
+		log = cutBeforeRemoval(log)
+		if findMember(getLoggedDescriptor(log), log).IsVoter() {
+			voters = append(voters, log)
+		}
+	}
+	return voters
+}
+
+// cutBeforeRemoval returns log without an uncommitted removal of its own replica, and the entries after that. The old voters
+// alone commit the start of a joint configuration, so the outgoing one may have the last copy of earlier entries.
+func cutBeforeRemoval(log *Log) *Log {
+	for offset, change := range log.Changes {
+		if change.Index > log.CommitIndex && findMember(projectChanges(log.Shard, log.Changes[:offset+1], 0).descriptor, log) == nil {
+			cut := proto.CloneOf(log)
+			cut.LastIndex, cut.Changes, cut.Contents = change.Index-1, log.Changes[:offset], change.Contents
+			return cut
+		}
+	}
+	return log
 }
 
 func (selector *sourceSelector) addSource(usable *Log, generation, commitIndex uint64) {
@@ -126,21 +150,44 @@ func (selector *sourceSelector) addSource(usable *Log, generation, commitIndex u
 	}
 	projected := projectChanges(usable.Shard, changes, commitIndex)
 	plan.Shard, generation = projected.descriptor, max(generation, projected.committedGeneration)
-	for _, log := range selector.logsByShard[usable.ShardId] {
-		if log.IsUsable && findMember(plan.Shard, log) != nil && compareLogEnds(log, usable) <= 0 && hasCommitOf(usable, log) {
-			plan.KeptReplicaIds = append(plan.KeptReplicaIds, log.ReplicaId)
-		}
-	}
-	selector.sources = append(selector.sources, &source{plan, contents, generation})
-	for _, child := range projected.children {
-		if len(selector.listUsableVoters(child.ShardId)) > 0 {
-			continue
-		}
+	children := projected.children
+	for _, child := range children {
 		if !slices.ContainsFunc(usable.Changes, func(change *recoverypb.Change) bool { return change.Contents == child.Contents }) {
 			child.Contents = extendContents(usable.Contents, child.Contents)
 		}
-		selector.addSource(child, min(generation, child.Shard.Generation), shard.InitialIndex)
 	}
+	for _, log := range selector.logsByShard[usable.ShardId] {
+		if log.ReplicaId == usable.ReplicaId { // Its node discards what follows UsableEntry.
+			log = usable
+		}
+		if log.IsUsable && findMember(plan.Shard, log) != nil && compareLogEnds(log, usable) <= 0 && hasCommitOf(usable, log) {
+			plan.KeptReplicaIds = append(plan.KeptReplicaIds, log.ReplicaId)
+			children = append(children, listUnappliedChildren(log, usable, selector.logsByShard)...)
+		}
+	}
+	selector.sources = append(selector.sources, &source{plan, contents, generation})
+	for _, child := range children {
+		if !selector.isSplitOff[child.ShardId] && len(selector.listUsableVoters(child.ShardId)) == 0 {
+			selector.isSplitOff[child.ShardId] = true
+			selector.addSource(child, min(generation, child.Shard.Generation), shard.InitialIndex)
+		}
+	}
+}
+
+// listUnappliedChildren returns the shards that kept creates as it catches up with source. They may be the only usable copies.
+// A split is in the history of source if the logs match at or after it, or if its child has existed: each proposal has its own IDs.
+func listUnappliedChildren(kept, source *Log, logsByShard map[uint64][]*Log) []*Log {
+	count := 0
+	for offset, change := range kept.Changes {
+		index := max(change.Index, source.TermStarts[0].Index)
+		hasExisted := slices.ContainsFunc(change.Command.GetSplit().GetShardIds(), func(id uint64) bool { return len(logsByShard[id]) > 0 })
+		if hasExisted || index <= kept.LastIndex && kept.GetPosition(index).Compare(source.GetPosition(index)) == 0 {
+			count = offset + 1
+		}
+	}
+	return slices.DeleteFunc(projectChanges(kept.Shard, kept.Changes[:count], 0).children, func(child *Log) bool {
+		return isOverlapping(child.Shard, source.Shard) // source has not applied this split, so its own log decides.
+	})
 }
 
 // extendContents adds what a log without a checkpoint has to the contents of the log that it continues.

@@ -98,6 +98,9 @@ func (applier *planApplier) discardLogs() (keptGroups []*raftlog.Group, orphanSh
 	for _, group := range groups {
 		switch key := group.GetKey(); {
 		case applier.keepsReplica(key):
+			if end := applier.shards[key.ShardID].UsableEntry; end != nil && group.GetTerm(end.Index) == end.Term {
+				group.DiscardAfter(end.Index)
+			}
 			keptGroups = append(keptGroups, group)
 		case applier.shards[key.ShardID].GetKeptLogReplicaId() == uint64(key.ReplicaID):
 			keptGroups, orphanShardIDs = append(keptGroups, group), append(orphanShardIDs, uint64(key.ShardID))

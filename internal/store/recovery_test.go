@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 func (node *testNode) getDescriptor(id identity.ShardID) *pb.ShardDescriptor {
@@ -77,14 +77,6 @@ func (cluster *testCluster) requireNoLeader(id identity.ShardID) {
 	cluster.t.Helper()
 	cluster.world.RunFor(5 * time.Second)
 	require.Nil(cluster.t, cluster.findLeader(id))
-}
-
-// putRows returns the commit timestamp of the last row.
-func (cluster *testCluster) putRows(prefix string, rowCount int) (commitTimestamp uint64) {
-	for index := range rowCount {
-		commitTimestamp = cluster.put(fmt.Sprint(prefix, index), "value")
-	}
-	return commitTimestamp
 }
 
 func TestSuccessorNeverWaitsForAnExcludedVoter(t *testing.T) {
@@ -221,4 +213,30 @@ func TestPartitionedChildOfAGivenUpSplitAcknowledgesNoWrite(t *testing.T) {
 	cluster.nodes = recovered
 	require.Empty(t, cluster.get("tenant"))
 	require.Equal(t, "value", cluster.get("first"))
+}
+
+// The old voters alone commit a write and the start of the joint configuration. Only the outgoing one of those three survives.
+func TestOutgoingVoterThatLoggedItsRemovalSuppliesAnAcknowledgedWrite(t *testing.T) {
+	cluster := startTestCluster(t, 6)
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	outgoing, holders := followers[0], []*testNode{leader, followers[0], followers[1]}
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		descriptor := leader.getDescriptor(testShardID)
+		leader.store.AddReplica(testShardID, descriptor.Generation, cluster.nodes[5].id, descriptor.FindReplica(outgoing.id).GetReplicaID(), done)
+	})
+	require.True(t, cluster.world.RunUntil(cluster.nodes[5].isVerified, 5*time.Second))
+	cluster.filterReplicaMessages(func(_, to *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
+		return 0, slices.Contains(holders, to) || len(message.Raft.Entries) == 0
+	})
+	require.NotNil(t, cluster.sendRequest(leader, cluster.makePut("first", "acknowledged"), time.Second).GetWrite())
+	cluster.world.RunFor(200 * time.Millisecond)
+	state := outgoing.store.shardsByID[testShardID].replica.Inspect()
+	require.Equal(t, pb.ReplicaRole_REPLICA_ROLE_OUTGOING, state.Applied.Descriptor.FindReplica(outgoing.id).GetRole())
+	require.True(t, state.HasUnappliedChange)
+	leader.cutPower()
+	followers[1].cutPower()
+	cluster.world.SetFilter(nil)
+
+	cluster.recoverOn(cluster.nodes)
+	require.Equal(t, "acknowledged", cluster.get("first"))
 }
