@@ -21,34 +21,34 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The unit keeps systemd's default start limit, so five quick failures, as with a late volume, end its restarts. | `/packaging/tidemark.service` |
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
 | A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/inbound.go` |
-| A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_receiver.go` |
+| A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_installer.go` |
 | A move that was stuck for eight minutes grew the directory to 22 MiB, and its calls timed out. Seen once. | `directory/` |
 | After repeated pauses of one leader, purges of two shards get `CUTOFF_TIMEOUT` for over 1.5 s. Seen on a busy machine, also at `c2d327b`. | `coordinator/cutoff.go` |
 | `demo` failed once with `CUTOFF_TIMEOUT` as it killed a leader, on an overloaded machine. In 72 further runs there it passed, and that purge took as long as at `c2d327b`. | `cli/demo.go` |
-| After a slow rebuild and a change of leader, the new leader sends a second full snapshot. Seen in a simulated cluster. | `store/snapshot_sender.go` |
+| After a slow rebuild and a change of leader, the new leader sends a second full snapshot. Seen in a simulated cluster. | `store/snapshot/sender.go` |
 | After a long stall of all disks, `node drain` said that a node can be stopped while it still led. Seen once. | `directory/drain.go` |
 | The skipped spans of a replica outgrow a log segment. | `store/skipped_splits.go` |
 | Nodes of 64 MiB with 100 shards lagged and refused puts for over a minute after their faults. Seen once, at a load average of 120. | `replica/lag.go` |
 | A receipt expires while a restored disk holds its rows. | `purge/retention.go` |
 | The Go client counts learners when it decides to refresh addresses. | `/client/probes.go` |
-| Far below the disk reserve, erasure was overdue in three runs, and two others did not repair a damaged log. Seen, without controls. | `store/disk_space.go` |
+| Far below the disk reserve, erasure was overdue in three runs, and two others did not repair a damaged log. Seen, without controls. | `store/diskspace` |
 | Each restart renews the log's budget on a nearly full disk. | `replica/log_budget.go` |
-| The rewrite of a kept log checks neither the free space nor the 4 GiB that its offsets can address. | `store/maintenance.go` |
+| The rewrite of a kept log checks neither the free space nor the 4 GiB that its offsets can address. | `store/scheduler` |
 | Each checkpoint allows one more rewrite that does not fit. | `lsm/reclamation.go` |
 | A floor that was reserved without log budget does not become durable at a later sync, so cutoffs are refused needlessly. | `replica/floor.go` |
 | Python endpoints that answer a probe, but reach no leader, hold an attempt for 10 s instead of 4 s. | `/clients/python/src/tidemark/_connection.py` |
 | With `Status.IsVerified` [one sync later](bug-stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
-| A hung log device goes unnoticed under a load of reads alone. | `store/maintenance.go` |
+| A hung log device goes unnoticed under a load of reads alone. | `store/scheduler` |
 
 ## Remainders without a test
 
 | Remainder | Where |
 |---|---|
-| A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot_sender.go` |
-| Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bug-kept-log-delays-erasure.md). | `store/maintenance.go` |
+| A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot/sender.go` |
+| Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bug-kept-log-delays-erasure.md). | `store/scheduler` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bug-recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
-| Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/state_memory.go` |
+| Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/scheduler/state_memory.go` |
 | A panic [loses the queued log records](bug-blocked-standard-error.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
 

@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 )
 
 // startClusterWithBadSector returns a leader that cannot read the table with the key "first".
@@ -45,7 +46,7 @@ func TestSnapshotOfABadSectorIsSentByAnotherLeader(t *testing.T) {
 		damaged.store.AddReplica(testShardID, info.Descriptor.Generation, 6,
 			info.Descriptor.FindReplica(damaged.id%5+1).GetReplicaID(), done)
 	})
-	cluster.waitUntil("a snapshot on node 6", 2*snapshotChunkTimeout, func() bool { return cluster.nodes[5].store.stats.InstalledSnapshots > 0 })
+	cluster.waitUntil("a snapshot on node 6", 2*snapshot.ChunkTimeout, func() bool { return cluster.nodes[5].store.stats.InstalledSnapshots > 0 })
 }
 
 func TestPreconditionOnABadSectorStopsNoNode(t *testing.T) {

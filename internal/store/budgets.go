@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/store/snapshot"
+)
 
 // DefaultSnapshotBytesPerSecond is the default of Budgets.SnapshotBytesPerSecond.
 const DefaultSnapshotBytesPerSecond = 64 << 20
@@ -60,7 +64,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		CompactionCount:        2,
 		SnapshotBytesPerSecond: DefaultSnapshotBytesPerSecond,
-		SnapshotCount:          int(min(max(memoryBytes/(64<<20), 2), maxRunningSnapshotCount)),
+		SnapshotCount:          int(min(max(memoryBytes/(64<<20), 2), snapshot.MaxRunningCount)),
 		ScrubPeriod:            7 * 24 * time.Hour,
 
 		CrossShardOperationCount: int(memoryBytes / crossShardOperationBytes),

@@ -42,7 +42,7 @@ func startClusterWithLargeTable(t *testing.T) *testCluster {
 // scrubUntilCorrupt returns when the scrub has stopped the node's replica and recorded that.
 func (cluster *testCluster) scrubUntilCorrupt(node *testNode) {
 	cluster.waitUntil("the detection", time.Minute, func() bool {
-		node.store.maintenance.scrub.nextTime = 0
+		node.store.scrubber.SetPeriod(node.store.scrubber.Period)
 		return len(node.store.ListCorruptShards()) > 0 && !node.store.shardsByID[testShardID].isBusy
 	})
 }

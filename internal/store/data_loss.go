@@ -17,6 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -206,7 +207,7 @@ func (store *Store) saveLossRecord() {
 	}
 	contents, waiters := record.takeContents(), record.waiters
 	record.isSaving, record.waiters = true, nil
-	store.runTask(env.TaskFlush, func() error { return record.file.WriteMessage(contents) }, func(err error) {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return record.file.WriteMessage(contents) }, func(err error) {
 		record.isSaving = false
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
@@ -229,9 +230,11 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 	store.volumes = &volumeFS{FS: options.FS, ownerFileName: options.getOwnerFileName()}
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
-		FS: reservingFS{store.volumes, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
+		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.disk.Policy},
+		Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
-		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
+		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
+		PaceFlush: store.scheduler.PaceFlush, PaceCompaction: store.scheduler.PaceCompaction,
 		SuspectTableNumbers: store.loss.suspectTables,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
 )
 
 // The health of the disks is the age of the oldest unfinished file operation. A long compaction or checkpoint
@@ -43,19 +44,19 @@ func (tracker *operationTracker) startOperation() pendingOperation {
 
 func (operation pendingOperation) finishOperation() { operation.count.Add(-1) }
 
-// advanceAge runs once per maintenanceInterval. It counts its calls, so a pause of the process ages no operation.
+// advanceAge runs once per scheduler.MaintenanceInterval. It counts its calls, so a pause of the process ages no operation.
 // pause is how long the applies have waited for a flush.
 func (tracker *operationTracker) advanceAge(pause time.Duration) {
 	if tracker.pendingCounts[(tracker.generation.Load()+1)%2].Load() == 0 {
 		tracker.generation.Add(1)
 		tracker.age = 0
 	} else {
-		tracker.age += maintenanceInterval
+		tracker.age += scheduler.MaintenanceInterval
 	}
-	if tracker.timeWithoutWrite += maintenanceInterval; tracker.hasWritten.Swap(false) {
+	if tracker.timeWithoutWrite += scheduler.MaintenanceInterval; tracker.hasWritten.Swap(false) {
 		tracker.timeWithoutWrite = 0
 	}
-	if tracker.periodTime += maintenanceInterval; tracker.periodTime >= liveness.Probation {
+	if tracker.periodTime += scheduler.MaintenanceInterval; tracker.periodTime >= liveness.Probation {
 		tracker.periodTime, tracker.peakAges = 0, [2]time.Duration{0, tracker.peakAges[0]}
 	}
 	tracker.peakAges[0] = max(tracker.peakAges[0], tracker.age, pause)
@@ -67,19 +68,11 @@ func (store *Store) getTableDelay() time.Duration {
 	return max(slices.Max(store.volumes.operations.peakAges[:])-maxBurstDelay, 0)
 }
 
-// getPauseDuration returns how long the applies have waited for a flush.
-func (store *Store) getPauseDuration() time.Duration {
-	if store.maintenance.pauseStartTime == 0 {
-		return 0
-	}
-	return store.options.Loop.GetMonotonicTime() - store.maintenance.pauseStartTime
-}
-
 // GetDiskFault returns why no quorum can rely on this node's disks, or nothing. Unlike a
 // liveness.Restriction it does not depend on the peers, whose disks may have the same fault.
 func (store *Store) GetDiskFault() string {
-	tracker, pause := &store.volumes.operations, store.getPauseDuration()
-	if !store.maintenance.isDiskFull { // Otherwise the writes may be those of a flush that does not fit.
+	tracker, pause := &store.volumes.operations, store.scheduler.GetPauseDuration()
+	if !store.disk.IsFull() { // Otherwise the writes may be those of a flush that does not fit.
 		pause = min(pause, tracker.timeWithoutWrite)
 	}
 	switch {

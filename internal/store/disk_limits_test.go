@@ -74,7 +74,7 @@ func TestOpenTablesStayWithinTheirBudget(t *testing.T) {
 	require.Greater(t, len(node.listTables()), 2*openTableCount)
 	counting := &handleCountingFS{FS: node.fileSystem}
 	options.FS, options.Budgets.OpenTableCount = counting, openTableCount
-	reopened := &Store{options: options}
+	reopened := newStore(options)
 	_, err := reopened.openEngine(identity.Ownership{Owner: identity.Owner{NodeID: node.id}})
 	require.NoError(t, err)
 	require.LessOrEqual(t, counting.openCount, openTableCount)

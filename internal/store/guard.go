@@ -31,3 +31,12 @@ func (store *Store) CheckProposal(id identity.ShardID, guard Guard) *pb.Error {
 	}
 	return target.CheckProposal(guard)
 }
+
+// CheckTombstoneMemory returns why the shard's leader, which is this node, would refuse the range deletes of write, or nil.
+func (store *Store) CheckTombstoneMemory(id identity.ShardID, write *pb.WriteRequest) *pb.Error {
+	target, failure := store.findReplica(id)
+	if failure == nil {
+		_, failure = target.CheckTombstoneMemory(write)
+	}
+	return failure
+}

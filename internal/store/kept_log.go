@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -19,11 +20,11 @@ type keptLog struct {
 }
 
 // findKeptLog returns the kept log of the replica that snapshot is for, or nil.
-func (store *Store) findKeptLog(snapshot *incomingSnapshot) *keptLog {
-	if local := store.shardsByID[snapshot.spec.ShardID]; local != nil {
+func (store *Store) findKeptLog(incoming *snapshot.Incoming) *keptLog {
+	if local := store.shardsByID[incoming.Spec.ShardID]; local != nil {
 		return local.keptLog
 	}
-	if group := store.log.FindKeptGroup(makeGroupKey(snapshot.spec)); group != nil {
+	if group := store.log.FindKeptGroup(makeGroupKey(incoming.Spec)); group != nil {
 		return &keptLog{Group: group}
 	}
 	return nil
@@ -37,17 +38,17 @@ func (kept *keptLog) hasEntryAfterTerm(term uint64) bool {
 
 // checkSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed
 // entry, or has a later term, which shows that the log was overwritten. It accepts a nil log.
-func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
-	if kept == nil || snapshot.isFromLeader {
+func (kept *keptLog) checkSnapshot(incoming *snapshot.Incoming) *storepb.SnapshotReply {
+	if kept == nil || incoming.IsFromLeader {
 		return nil
 	}
 	baseIndex, commitIndex := kept.GetBaseIndex(), kept.GetHardState().Commit
 	baseTerm := kept.GetTerm(baseIndex)
 	isEmptyOrphan := kept.checkpoint == nil && kept.GetLastIndex() == baseIndex // Its tables are kept in any case.
-	if snapshot.state.AppliedIndex >= baseIndex || snapshot.state.AppliedTerm > baseTerm || isEmptyOrphan {
+	if incoming.State.AppliedIndex >= baseIndex || incoming.State.AppliedTerm > baseTerm || isEmptyOrphan {
 		return nil
 	}
-	reply := makeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", snapshot.state.AppliedIndex, baseIndex)
+	reply := snapshot.MakeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", incoming.State.AppliedIndex, baseIndex)
 	reply.RequiredIndex = baseIndex
 	if commitIndex >= baseIndex || kept.checkpoint != nil && kept.checkpoint.AppliedIndex >= baseIndex {
 		reply.CommittedTerm = baseTerm
@@ -57,8 +58,8 @@ func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.Snapshot
 
 // isReplacedBy reports whether the log must go before snapshot is installed. The snapshot of a peer that does not lead may be
 // behind, so the log stays if it has the snapshot's last entry.
-func (kept *keptLog) isReplacedBy(snapshot *incomingSnapshot) bool {
-	return kept != nil && (snapshot.isFromLeader || kept.GetTerm(snapshot.state.AppliedIndex) != snapshot.state.AppliedTerm)
+func (kept *keptLog) isReplacedBy(incoming *snapshot.Incoming) bool {
+	return kept != nil && (incoming.IsFromLeader || kept.GetTerm(incoming.State.AppliedIndex) != incoming.State.AppliedTerm)
 }
 
 // removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that it replaces.

@@ -59,9 +59,9 @@ func TestSnapshotsOfLargeValuesAreSentOnce(t *testing.T) {
 				cluster.put(fmt.Sprintf("%d/%d", index%test.shardCount, index), value)
 			}
 			options := &leader.store.options
-			options.Budgets.SnapshotBytesPerSecond = int64(test.rateLimit)
+			leader.store.sender.BytesPerSecond = int64(test.rateLimit)
 			network := &slowTransport{Transport: options.Transport, loop: options.Loop, bytesPerSecond: test.linkRate, queueBytes: test.queueBytes}
-			options.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: leader.id, Loop: options.Loop, Transport: network, Liveness: options.Liveness})
+			leader.store.sender.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: leader.id, Loop: options.Loop, Transport: network, Liveness: options.Liveness})
 			for _, info := range leader.store.ListReplicas() {
 				cluster.runOperation(leader, func(done func(*pb.Error)) {
 					leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6,
@@ -137,7 +137,7 @@ func TestNodeWithLittleMemorySendsTwoSnapshotsAtOnce(t *testing.T) {
 	cluster.world.RunFor(time.Second)
 	cluster.nodes[5].process.SetStalled(env.TaskFlush, false)
 	cluster.waitUntil("every snapshot on node 6", 10*time.Second, func() bool {
-		maxRunningCount = max(maxRunningCount, leader.store.outgoing.runningCount)
+		maxRunningCount = max(maxRunningCount, leader.store.sender.GetRunningCount())
 		return cluster.nodes[5].store.stats.InstalledSnapshots >= shardCount
 	})
 	require.Equal(t, 2, maxRunningCount)

@@ -152,7 +152,7 @@ func (store *Store) hasKeptFiles() bool {
 // removeKeptFiles removes the tables of a lost manifest and the segments that are set aside, once they are replaced
 // or leave no room for a leader's snapshot or entries. A segment stays until checkpoints cover the entries that replicas read from it.
 func (store *Store) removeKeptFiles() {
-	if store.maintenance.isRemovingKeptFiles {
+	if store.isRemovingKeptFiles {
 		return
 	}
 	store.releaseSetAsidePins()
@@ -163,10 +163,10 @@ func (store *Store) removeKeptFiles() {
 		}
 		removeSegments, finishRemoval = func() error { return nil }, func() {}
 	}
-	store.maintenance.isRemovingKeptFiles = true
+	store.isRemovingKeptFiles = true
 	store.options.Logger.Warn("removing files that were kept after a loss, because every shard has had a leader since", "has_caught_up", store.hasEveryReplica())
-	store.runTask(env.TaskFlush, func() error { return errors.Join(store.engine.RemoveKeptFiles(), removeSegments()) }, func(err error) {
-		if store.maintenance.isRemovingKeptFiles = false; err != nil {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return errors.Join(store.engine.RemoveKeptFiles(), removeSegments()) }, func(err error) {
+		if store.isRemovingKeptFiles = false; err != nil {
 			store.options.Logger.Error("cannot remove the files that were kept after a loss", "error", err)
 			return
 		}
@@ -177,9 +177,9 @@ func (store *Store) removeKeptFiles() {
 // releaseSetAsidePins truncates the entries that replicas read from the segments that are set aside, or requests the checkpoint for that.
 func (store *Store) releaseSetAsidePins() {
 	// A checkpoint that takes the disk below its reserve stops the puts, so it waits until the segments are due for erasure or their space is needed.
-	usage, lowestTimestamp := store.maintenance.diskUsage, store.log.GetSetAsideTimestamp()
-	mayCheckpoint := usage.AvailableBytes >= store.options.Budgets.getDiskReserve(usage)+uint64(store.engine.GetBufferBytes()) ||
-		store.maintenance.refusesPointDeletes || lowestTimestamp != 0 && lowestTimestamp < store.options.Clock.GetPhysicalTime().Add(-store.getHistory())
+	usage, lowestTimestamp := store.disk.GetUsage(), store.log.GetSetAsideTimestamp()
+	mayCheckpoint := usage.AvailableBytes >= store.disk.GetReserve(usage)+uint64(store.engine.GetBufferBytes()) ||
+		store.disk.RefusesPointDeletes() || lowestTimestamp != 0 && lowestTimestamp < store.options.Clock.GetPhysicalTime().Add(-store.erasure.GetHistory())
 	for _, pin := range store.log.GetSetAsidePins() {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		if pinning == nil || pinning.GetID() != pin.Key.ReplicaID {

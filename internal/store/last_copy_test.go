@@ -114,7 +114,7 @@ func TestSoleVoterThatFindsCorruptionKeepsItsLog(t *testing.T) {
 
 func TestScrubDoesNotCountALearnerAsAPeer(t *testing.T) {
 	_, node := startSoleVoter(t, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(2, 2)), Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER})
-	require.Empty(t, node.store.listScrubbedShards())
+	require.Empty(t, node.store.scrubber.ListShards())
 }
 
 func (node *testNode) listVolume(volume string) []string {
@@ -129,7 +129,7 @@ func TestDetachedVolumeIsNeitherWrittenNorTakenForCorruption(t *testing.T) {
 			node := cluster.listFollowers()[0]
 			var failure error
 			node.store.options.OnFailure = func(err error) { failure = err }
-			node.store.options.Budgets.ScrubPeriod, node.store.maintenance.scrub.nextTime = time.Second, 0
+			node.store.scrubber.SetPeriod(time.Second)
 			node.removeAndSave(t, node.listVolume(volume)...)
 			cluster.world.RunFor(5 * time.Second)
 			require.Zero(t, node.store.GetStats().CorruptReplicas)

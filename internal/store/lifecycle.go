@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
 )
 
 const (
@@ -31,7 +32,8 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 		return nil, err
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
-	local.replica, local.corruption, local.stoppedDescriptor, local.keptLog, local.needsCompaction = opened, nil, nil, nil, true
+	local.replica, local.corruption, local.stoppedDescriptor, local.keptLog = opened, nil, nil, nil
+	local.schedule.RequestCompaction()
 	local.mayDiscardTables = false
 	return local, nil
 }
@@ -50,7 +52,7 @@ func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, 
 func (store *Store) startChildren(parent *replica.Replica, children []*shard.Machine) {
 	parentShard := store.shardsByID[parent.GetShardID()]
 	parentShard.span, parentShard.load = parent.GetMachine().GetState().Descriptor.GetKeySpan(), loadSamples{requestCount: parentShard.load.requestCount}
-	parentShard.needsCompaction = true
+	parentShard.schedule.RequestCompaction()
 	for _, machine := range children {
 		local, err := store.openReplica(machine)
 		if err != nil {
@@ -103,10 +105,10 @@ func (store *Store) removeShard(local *localShard) {
 
 // eraseShard finishes removeShard. removed is the stopped replica, or nil.
 func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
-	store.runTask(env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
-			store.options.Loop.Schedule(sweepInterval, func() { store.eraseShard(local, removed) })
+			store.options.Loop.Schedule(scheduler.SweepInterval, func() { store.eraseShard(local, removed) })
 		case err != nil:
 			store.fail(fmt.Errorf("remove shard %d: %w", local.id, err))
 		default:
@@ -170,7 +172,7 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 // shard would not notice.
 func (store *Store) requestRepairs() {
 	for local := range store.listShards() {
-		if local.corruption == nil || local.isBusy || store.incoming[local.id] != nil {
+		if local.corruption == nil || local.isBusy || store.receiver.FindTransfer(local.id) != nil {
 			continue
 		}
 		for _, peer := range local.peers {
@@ -218,4 +220,15 @@ func (store *Store) handlePeerEvent(node identity.NodeID, event liveness.Event) 
 	for local := range store.listReplicas() {
 		local.replica.HandlePeerEvent(node, event)
 	}
+}
+
+// ReportStorageError reports the failure of a background read of machine. See Scrubber.ReportStorageError.
+func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
+	store.scrubber.ReportStorageError(machine, err)
+}
+
+// handleReadError is ReportStorageError for a read that a client or a follower waits for. Another leader can serve it meanwhile.
+func (store *Store) handleReadError(failed *replica.Replica, err error) {
+	store.ReportStorageError(failed.GetMachine(), err)
+	failed.RequestTransfer()
 }

@@ -39,8 +39,7 @@ func (store *Store) ObserveMembership(committed *pb.ShardDescriptor) {
 
 // GetDiskSpareBytes returns the free space above the reserve, which new replicas may use.
 func (store *Store) GetDiskSpareBytes() uint64 {
-	usage := store.maintenance.diskUsage
-	return usage.AvailableBytes - min(usage.AvailableBytes, store.options.Budgets.getDiskReserve(usage))
+	return store.disk.GetUnreservedBytes()
 }
 
 // LacksReplica reports whether the shard has no running replica, although the replica id is not known to be removed.
@@ -58,10 +57,8 @@ type SnapshotWrite struct{ transferID, sequence uint64 }
 
 // ListSnapshotWrites returns the writes in progress, in no order.
 func (store *Store) ListSnapshotWrites() (writes []SnapshotWrite) {
-	for _, snapshot := range store.incoming {
-		if snapshot.timeout == nil {
-			writes = append(writes, SnapshotWrite{snapshot.transferID, snapshot.nextSequence})
-		}
+	for transferID, sequence := range store.receiver.ListWrites() {
+		writes = append(writes, SnapshotWrite{transferID, sequence})
 	}
 	return writes
 }

@@ -48,7 +48,8 @@ func (store listener) OnRouteChanged(changed *replica.Replica) {
 
 func (store listener) OnLeaderState(leader *replica.Replica) {
 	if leader.GetState().GCThreshold == 0 { // Its replicas publish the first threshold before they have much to flush.
-		store.proposeMaintenance(store.shardsByID[leader.GetShardID()], store.options.Clock.GetPhysicalTime(), store.options.Loop.GetMonotonicTime())
+		store.scheduler.ProposeMaintenance(store.shardsByID[leader.GetShardID()].getScheduledShard(),
+			store.options.Clock.GetPhysicalTime(), store.options.Loop.GetMonotonicTime())
 	}
 	store.finishPendingSplit(store.shardsByID[leader.GetShardID()])
 	for _, observer := range store.observers {
@@ -96,20 +97,15 @@ func (store listener) OnDescriptorApplied(changed *replica.Replica, children []*
 }
 
 func (store listener) OnSnapshotNeeded(leader *replica.Replica, follower identity.ReplicaID) {
-	store.queueSnapshot(leader, follower)
+	store.sender.QueueTransfer(leader, follower)
 }
 
-// OnApplyTaskFinished keeps up with a backlog, which can fill the buffers within one maintenanceInterval.
-func (store listener) OnApplyTaskFinished() {
-	if store.engine.GetBufferBytes()-store.maintenance.checkedBufferBytes >= store.options.Budgets.WriteBufferBytes/32 {
-		store.enforceBufferBudget()
-	}
-}
+func (store listener) OnApplyTaskFinished() { store.scheduler.CheckBufferGrowth() }
 
 func (store listener) OnCheckpointFinished(finished *replica.Replica) {
-	store.shardsByID[finished.GetShardID()].needsCompaction = true
-	store.startSnapshots()
-	store.enforceBudgets()
+	store.shardsByID[finished.GetShardID()].schedule.RequestCompaction()
+	store.sender.StartTransfers()
+	store.scheduler.EnforceBudgets()
 }
 
 func (store listener) OnRemoved(removed *replica.Replica) {

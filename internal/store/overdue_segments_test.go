@@ -25,7 +25,7 @@ func TestAllOverdueSegmentsAreReleasedTogether(t *testing.T) {
 	require.Less(t, store.log.GetPinningGroups()[0].LastIndex, lastIndex-8)
 
 	store.SetReportedErasedThrough(store.options.Clock.GetPhysicalTime())
-	store.truncateLog()
+	store.scheduler.TruncateLog()
 	for _, pin := range store.log.GetPinningGroups() {
 		require.GreaterOrEqual(t, pin.LastIndex, lastIndex)
 	}

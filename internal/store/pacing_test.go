@@ -71,21 +71,20 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 	cluster := startTestClusterWithMemory(t, 5, 256<<20)
 	cluster.put("key", "value")
 	store := cluster.waitForLeader().store
-	state := &store.maintenance.compactions
 	getRateMiB := func(backlogMiB int64) float64 {
-		store.measureGarbage()
-		state.backlogBytes.Store(backlogMiB << 20)
-		return store.getCompactionRate() / (1 << 20)
+		store.scheduler.MeasureGarbage()
+		return store.scheduler.ComputeCompactionRate(backlogMiB<<20) / (1 << 20)
 	}
 	store.SetGCPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))
 	require.Equal(t, []float64{32, 150}, []float64{getRateMiB(60), getRateMiB(600)})
 
-	store.options.Executor = saturatedExecutor{store.options.Executor}
+	store.scheduler.Executor = saturatedExecutor{store.options.Executor}
 	require.Equal(t, []float64{4, 50}, []float64{getRateMiB(12), getRateMiB(600)})
 
-	store.maintenance.isDiskFull = true
+	usage := store.disk.GetUsage()
+	store.recordDiskUsage(env.DiskUsage{TotalBytes: usage.TotalBytes, AvailableBytes: store.disk.GetReserve(usage) - 1})
 	require.EqualValues(t, 150, getRateMiB(600))
-	store.maintenance.isDiskFull = false
+	store.recordDiskUsage(usage)
 
 	store.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
 	require.EqualValues(t, 150, getRateMiB(600))

@@ -24,7 +24,7 @@ func TestSlowRebuildKeepsNoPurgedRowOfAnotherShard(t *testing.T) {
 	}
 	cluster.world.RunFor(30 * time.Second) // The log is then within its budget.
 	for _, node := range cluster.nodes {
-		node.store.options.Budgets.SnapshotBytesPerSecond = 80 << 10 // The snapshot outlasts the erasure deadline.
+		node.store.sender.BytesPerSecond = 80 << 10 // The snapshot outlasts the erasure deadline.
 	}
 	cluster.put("logged", "acknowledged")
 	cluster.world.RunFor(time.Second)
@@ -37,10 +37,10 @@ func TestSlowRebuildKeepsNoPurgedRowOfAnotherShard(t *testing.T) {
 	require.True(t, damaged.hasBytes(secret))
 
 	cluster.world.RunFor(30 * time.Second)
-	snapshot := damaged.store.incoming[testShardID]
-	require.NotNil(t, snapshot, "the snapshot is in progress")
+	incoming := damaged.store.receiver.FindTransfer(testShardID)
+	require.NotNil(t, incoming, "the snapshot is in progress")
 	senderLog := leader.store.shardsByID[testShardID].replica.GetLogGroup()
-	require.LessOrEqual(t, senderLog.GetBaseIndex(), snapshot.state.AppliedIndex, "the sender keeps the entries after its snapshot")
+	require.LessOrEqual(t, senderLog.GetBaseIndex(), incoming.State.AppliedIndex, "the sender keeps the entries after its snapshot")
 	for _, node := range cluster.nodes {
 		assert.False(t, node.hasBytes(secret), "node %d has the purged value; the sender is node %d", node.id, leader.id)
 	}

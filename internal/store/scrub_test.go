@@ -13,6 +13,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
 )
 
 func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
@@ -29,7 +30,7 @@ func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
 	}
 	cluster.world.RunFor(40 * time.Second) // The erasure deadline flushes the rows.
 	damaged := cluster.listFollowers()[0]
-	damaged.store.options.Budgets.ScrubPeriod, damaged.store.maintenance.scrub.nextTime = period, 0
+	damaged.store.scrubber.SetPeriod(period)
 	previous := damaged.store.GetStats()
 	cluster.world.RunFor(2 * period)
 	stats := damaged.store.GetStats()
@@ -40,7 +41,7 @@ func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
 		// The first step of a table does not reach this offset.
 		names := damaged.fileSystem.ListFiles()
 		require.True(t, slices.ContainsFunc(names, func(name string) bool {
-			return strings.HasSuffix(name, ".table") && damaged.fileSystem.Corrupt(name, scrubStepBytes*3/2)
+			return strings.HasSuffix(name, ".table") && damaged.fileSystem.Corrupt(name, scheduler.ScrubStepBytes*3/2)
 		}))
 		cluster.waitUntil("the rebuild", period*3/2, func() bool { return damaged.store.GetStats().InstalledSnapshots == expectedCount })
 		require.Equal(t, expectedCount, damaged.store.GetStats().CorruptReplicas)
@@ -49,7 +50,7 @@ func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
 }
 
 func TestScrubRebuildsOnlyAfterRepeatedReadErrors(t *testing.T) {
-	for failureCount, expectedCount := range map[int]uint64{maxScrubFailureCount - 1: 0, maxScrubFailureCount: 1} {
+	for failureCount, expectedCount := range map[int]uint64{scheduler.MaxScrubFailureCount - 1: 0, scheduler.MaxScrubFailureCount: 1} {
 		cluster := startTestClusterWithMemory(t, 5, 128<<20)
 		value := makeIncompressibleValue(256 << 10)
 		cluster.put("key", value)
@@ -63,8 +64,8 @@ func TestScrubRebuildsOnlyAfterRepeatedReadErrors(t *testing.T) {
 			return syscall.EIO
 		})
 		for failureCount > 0 {
-			damaged.store.maintenance.scrub.nextTime = 0
-			cluster.world.RunFor(sweepInterval)
+			damaged.store.scrubber.SetPeriod(damaged.store.scrubber.Period)
+			cluster.world.RunFor(scheduler.SweepInterval)
 			require.Less(t, cluster.world.GetMonotonicTime(), time.Minute)
 		}
 		cluster.requireValueOnReplica(damaged, "key", cluster.put("other", "value"), value)

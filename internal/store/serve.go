@@ -235,7 +235,7 @@ func (store *Store) PrepareToLead(ids []identity.ShardID, done func()) {
 			trees = append(trees, target.GetMachine().GetTree())
 		}
 	}
-	store.runTask(env.TaskApply, func() error {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskApply, func() error {
 		for _, tree := range trees {
 			tree.IndexBuffers()
 		}

@@ -57,7 +57,7 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 		cluster.world.RunFor(maxBurstDelay)
 		require.Empty(t, paused.store.GetDiskFault())
 	}
-	require.Greater(t, paused.store.getPauseDuration(), 5*maxBurstDelay)
+	require.Greater(t, paused.store.scheduler.GetPauseDuration(), 5*maxBurstDelay)
 }
 
 func TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -16,12 +17,12 @@ func TestSnapshotFromBeforeAnAppliedSplitIsComplete(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	leader, follower := cluster.waitForLeader(), cluster.listFollowers()[0]
 	local := follower.store.shardsByID[testShardID]
-	snapshot := &incomingSnapshot{state: local.replica.GetState(), spec: lsm.TreeSpec{ShardID: testShardID, ReplicaID: local.replicaID}}
+	incoming := &snapshot.Incoming{State: local.replica.GetState(), Spec: lsm.TreeSpec{ShardID: testShardID, ReplicaID: local.replicaID}}
 	cluster.runOperation(leader, func(done func(*pb.Error)) {
 		leader.store.Split(testShardID, [][]byte{[]byte("g")}, []identity.ShardID{3}, done)
 	})
 	cluster.waitUntil("the split", time.Second, func() bool { return len(follower.store.shardsByID) == 2 })
-	reply := follower.store.checkSnapshot(snapshot)
+	reply := snapshotInstaller{follower.store}.CheckSnapshot(incoming)
 	require.True(t, reply.IsComplete, reply.Refusal)
 }
 

@@ -82,9 +82,11 @@ func (store *Store) GetStats() Stats {
 	stats := store.stats
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
 	stats.PageCache = store.pageCache.GetStats()
-	stats.ResultBytes, stats.TombstoneBytes = store.maintenance.state.resultBytes, store.maintenance.state.tombstoneBytes
-	stats.IsDiskFull = store.maintenance.isDiskFull
-	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
+	stats.ResultBytes, stats.TombstoneBytes = store.scheduler.GetStateMemory()
+	stats.SentSnapshots, stats.SentSnapshotBytes = store.sender.GetSentTotals()
+	stats.ScrubbedBytes = store.scrubber.GetScrubbedBytes()
+	stats.IsDiskFull = store.disk.IsFull()
+	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.disk.GetUsage().TotalBytes, store.disk.GetUsage().AvailableBytes
 	return stats
 }
 

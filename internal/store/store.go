@@ -28,7 +28,11 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // Responder receives the one response to a request.
@@ -94,15 +98,24 @@ type Store struct {
 	getRecordedDescriptor func(identity.ShardID) *pb.ShardDescriptor
 
 	observers []Observer
-	outgoing  outgoingSnapshots
-	incoming  map[identity.ShardID]*incomingSnapshot
 	// skippedSplits are disjoint, and overlap no running replica.
 	skippedSplits []skippedSplit
-	maintenance   maintenanceState
 	timestamps    timestampState
 	// adoption is nil unless the replicas wait for a comparison with their peers.
 	adoption  *adoptionCheck
 	hasFailed bool
+
+	disk      *diskspace.Tracker
+	erasure   *scheduler.ErasureSchedule
+	scheduler *scheduler.Scheduler
+	scrubber  *scheduler.Scrubber
+	sender    *snapshot.Sender
+	receiver  *snapshot.Receiver
+
+	nextSweepTime                     time.Duration
+	isReclaiming, isRemovingKeptFiles bool
+	// lowestWatermarks are the lowest since TakeWatermarks last ran.
+	lowestWatermarks watermark.Map
 }
 
 // localShard is a span that this node has reserved for a shard.
@@ -127,13 +140,8 @@ type localShard struct {
 	// isFinishingSplit is set while finishPendingSplit waits for its timer or its proposal.
 	isFinishingSplit bool
 
-	load                          loadSamples
-	needsCompaction, isCompacting bool
-	// catchUpDeadline is how long the log is kept after the last snapshot that the replica sent.
-	catchUpDeadline time.Duration
-	nextGCTime      time.Duration
-	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
-	maxStartTime hlc.Timestamp
+	load     loadSamples
+	schedule scheduler.ShardState
 }
 
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
@@ -146,7 +154,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
-	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
+	store.receiver.RegisterHandler(options.Endpoint)
 	digestMethod.Handle(options.Endpoint, store.handleDigest)
 	comparisonMethod.Handle(options.Endpoint, (&replicaComparer{store: store}).handleRequest)
 	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
@@ -157,11 +165,7 @@ func Open(options Options) (*Store, error) {
 
 // openFiles opens the tables, the log and the replicas, and starts nothing.
 func openFiles(options Options) (*Store, error) {
-	store := &Store{
-		options:    options,
-		shardsByID: make(map[identity.ShardID]*localShard),
-		incoming:   make(map[identity.ShardID]*incomingSnapshot),
-	}
+	store := newStore(options)
 	ownership, unmarkedPaths, hasData, err := options.checkStorageDirectories()
 	if err != nil {
 		return nil, err
@@ -199,6 +203,7 @@ func openFiles(options Options) (*Store, error) {
 		MaxReadResultBytes: options.Budgets.ReadResultBytes, Plan: options.Plan,
 		MaxProposalBytes: int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
 	})
+	store.attachStorage()
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -385,14 +390,7 @@ func (store *Store) releaseShard(local *localShard) {
 		local.keptLog.Remove()
 	}
 	delete(store.shardsByID, local.id)
+	store.sender.RemoveShard(local.id)
 	store.loss.removeShard(local.id)
 	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
-}
-
-// runTask runs task on the executor, and then done on the loop.
-func (store *Store) runTask(class env.TaskClass, task func() error, done func(error)) {
-	store.options.Executor.Submit(class, func() {
-		err := task()
-		store.options.Loop.Post(func() { done(err) })
-	})
 }

@@ -1,4 +1,4 @@
-package store
+package scheduler
 
 import (
 	"cmp"
@@ -61,115 +61,116 @@ type compactionState struct {
 	flushPacer, compactionPacer pacer
 }
 
-func (store *Store) pauseTask(pacer *pacer, costSeconds float64) {
-	if pause := pacer.reserveTime(store.options.Loop.GetMonotonicTime(), time.Duration(costSeconds*float64(time.Second))); pause > 0 {
-		store.options.Executor.PauseTask(pause)
+func (scheduler *Scheduler) pauseTask(pacer *pacer, costSeconds float64) {
+	if pause := pacer.reserveTime(scheduler.Loop.GetMonotonicTime(), time.Duration(costSeconds*float64(time.Second))); pause > 0 {
+		scheduler.Executor.PauseTask(pause)
 	}
 }
 
-// paceFlush runs in a checkpoint's task. Its pauses shrink to nothing as the write buffers grow from
+// PaceFlush runs in a checkpoint's task. Its pauses shrink to nothing as the write buffers grow from
 // the flush threshold to their budget.
-func (store *Store) paceFlush(byteCount int) {
-	budget := float64(store.getBufferBudget())
-	headroom := min(max(4*(1-float64(store.engine.GetBufferBytes())/budget), 0), 1)
-	store.pauseTask(&store.maintenance.compactions.flushPacer, headroom*float64(byteCount)/max(budget/16, minTableBytesPerSecond))
+func (scheduler *Scheduler) PaceFlush(byteCount int) {
+	budget := float64(scheduler.GetBufferBudget())
+	headroom := min(max(4*(1-float64(scheduler.engine.GetBufferBytes())/budget), 0), 1)
+	scheduler.pauseTask(&scheduler.compactions.flushPacer, headroom*float64(byteCount)/max(budget/16, minTableBytesPerSecond))
 }
 
-// paceCompaction runs in a compaction's task.
-func (store *Store) paceCompaction(byteCount int) {
-	store.pauseTask(&store.maintenance.compactions.compactionPacer, float64(byteCount)/store.getCompactionRate())
+// PaceCompaction runs in a compaction's task.
+func (scheduler *Scheduler) PaceCompaction(byteCount int) {
+	state := &scheduler.compactions
+	scheduler.pauseTask(&state.compactionPacer, float64(byteCount)/scheduler.ComputeCompactionRate(state.backlogBytes.Load()))
 }
 
-// getCompactionRate returns bytes per second. It is safe for concurrent use.
-func (store *Store) getCompactionRate() float64 {
-	state := &store.maintenance.compactions
-	backlogBytes, slack := float64(state.backlogBytes.Load()), store.getErasureSlack()
-	if !state.isUrgent.Load() && store.options.Executor.IsSaturated() {
+// ComputeCompactionRate returns bytes per second. It is safe for concurrent use.
+func (scheduler *Scheduler) ComputeCompactionRate(backlogByteCount int64) float64 {
+	state := &scheduler.compactions
+	backlogBytes, slack := float64(backlogByteCount), scheduler.Erasure.GetSlack()
+	if !state.isUrgent.Load() && scheduler.Executor.IsSaturated() {
 		return max(backlogBytes/min(slack, maxYieldingDelay).Seconds(), minYieldingBytesPerSecond)
 	}
 	return max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
 }
 
-// measureGarbage decides whether the shards that are not being compacted hold too much garbage, and
+// MeasureGarbage decides whether the shards that are not being compacted hold too much garbage, and
 // whether compactions are urgent.
-func (store *Store) measureGarbage() {
+func (scheduler *Scheduler) MeasureGarbage() {
 	var tableBytes, garbageBytes int64
 	// A short deadline has no time for a compaction that starts only at the target.
-	erasureTarget := store.getErasureTarget(store.options.Clock.GetPhysicalTime()).Add(max(minErasureReserve-store.getErasureSlack(), 0))
+	erasureTarget := scheduler.Erasure.GetTarget(scheduler.Clock.GetPhysicalTime()).Add(max(minErasureReserve-scheduler.Erasure.GetSlack(), 0))
 	isErasureLate := false
-	for local := range store.listReplicas() {
-		tree := local.replica.GetMachine().GetTree()
+	for local := range scheduler.Replicas.ListRunningShards() {
+		tree := local.Replica.GetMachine().GetTree()
 		stats := tree.GetStats()
-		heldTimestamp := local.replica.GetState().GCPolicy.GetHeldTimestamp(local.span)
+		heldTimestamp := local.Replica.GetState().GCPolicy.GetHeldTimestamp(local.Span)
 		isErasureLate = isErasureLate || tree.GetErasedThrough() < min(erasureTarget, heldTimestamp)
 		if tableBytes += stats.TableBytes; !local.isCompacting {
 			garbageBytes += stats.GarbageBytes
 		}
 	}
-	state := &store.maintenance.compactions
+	state := &scheduler.compactions
 	wasSpaceNeeded := state.isSpaceNeeded
 	state.tableBytes = tableBytes
-	state.reclamationDebtBytes = max(state.reclamationDebtBytes-int64(reclamationBytesPerSecond*sweepInterval.Seconds()), 0)
-	state.isSpaceNeeded = store.maintenance.isDiskFull || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
+	state.reclamationDebtBytes = max(state.reclamationDebtBytes-int64(reclamationBytesPerSecond*SweepInterval.Seconds()), 0)
+	state.isSpaceNeeded = scheduler.Disk.IsFull() || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
 	state.isUrgent.Store(state.isSpaceNeeded || isErasureLate)
 	if state.isSpaceNeeded && !wasSpaceNeeded {
-		for local := range store.listReplicas() {
+		for local := range scheduler.Replicas.ListRunningShards() {
 			local.needsCompaction = true
 		}
 	}
 }
 
 // startCompactions runs the most urgent compactions, up to the budget, and sets their rate.
-func (store *Store) startCompactions() {
+func (scheduler *Scheduler) startCompactions() {
 	type candidate struct {
-		local *localShard
+		local Shard
 		plan  *lsm.Compaction
 	}
 	var candidates []candidate
-	state, physicalTime := &store.maintenance.compactions, store.options.Clock.GetPhysicalTime()
-	backlogBytes, options := state.runningBytes, store.getSpaceOptions()
-	for local := range store.listReplicas() {
+	state, physicalTime := &scheduler.compactions, scheduler.Clock.GetPhysicalTime()
+	backlogBytes, options := state.runningBytes, scheduler.getSpaceOptions()
+	for local := range scheduler.Replicas.ListRunningShards() {
 		if !local.needsCompaction || local.isCompacting {
 			continue
 		}
-		options.ReadThreshold = local.replica.GetCheckpointState().GetReadThreshold()
-		options.EraseThrough = store.getShardErasureTarget(local.id, options.ReadThreshold, physicalTime)
-		plan := local.replica.GetMachine().GetTree().PlanCompaction(options)
+		options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
+		options.EraseThrough = scheduler.Erasure.getShardTarget(local.ID, options.ReadThreshold, physicalTime)
+		plan := local.Replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})
 			backlogBytes += plan.InputBytes
 		}
 	}
 	state.backlogBytes.Store(backlogBytes)
-	for len(candidates) > 0 && state.runningCount < store.options.Budgets.CompactionCount {
+	for len(candidates) > 0 && state.runningCount < scheduler.CompactionCount {
 		best := slices.MaxFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.plan.Priority, right.plan.Priority) })
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other == best })
-		store.runCompaction(best.local, best.plan)
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.plan == best.plan })
+		scheduler.runCompaction(best.local, best.plan)
 	}
 }
 
-func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction) {
-	compacted, state := local.replica, &store.maintenance.compactions
-	store.options.Logger.Debug("compacting", "shard", local.id, "input_bytes", compaction.InputBytes, "priority", compaction.Priority)
+func (scheduler *Scheduler) runCompaction(local Shard, compaction *lsm.Compaction) {
+	compacted, state := local.Replica, &scheduler.compactions
+	scheduler.Logger.Debug("compacting", "shard", local.ID, "input_bytes", compaction.InputBytes, "priority", compaction.Priority)
 	local.isCompacting = true
 	state.runningCount++
 	state.runningBytes += compaction.InputBytes
-	store.runTask(env.TaskBackground, compaction.Run, func(err error) {
+	env.RunTask(scheduler.Executor, scheduler.Loop, env.TaskBackground, compaction.Run, func(err error) {
 		state.runningCount--
 		state.runningBytes -= compaction.InputBytes
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
-			store.options.Loop.Schedule(sweepInterval, func() { local.isCompacting = false })
+			scheduler.Loop.Schedule(SweepInterval, func() { local.isCompacting = false })
 			return
 		case errors.Is(err, table.ErrUnreadable):
-			store.ReportStorageError(compacted.GetMachine(), err)
-			store.options.Loop.Schedule(min(scrubRetryDelay, store.getErasureSlack()), func() { local.isCompacting = false })
+			scheduler.Scrubber.ReportStorageError(compacted.GetMachine(), err)
+			scheduler.Loop.Schedule(min(scrubRetryDelay, scheduler.Erasure.GetSlack()), func() { local.isCompacting = false })
 			return
 		case err != nil:
-			store.handleStorageError(compacted, err)
+			scheduler.Replicas.HandleStorageError(compacted, err)
 		}
 		state.reclamationDebtBytes += compaction.ReclamationBytes
 		local.isCompacting = false
-		store.startCompactions()
+		scheduler.startCompactions()
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package scheduler
 
 import (
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -21,53 +21,53 @@ const (
 )
 
 // isSpaceCheckDue spreads the shards' estimates over the sweeps, because they run on the loop.
-func (store *Store) isSpaceCheckDue(local *localShard, isDiskFull bool) bool {
+func (scheduler *Scheduler) isSpaceCheckDue(local Shard, isDiskFull bool) bool {
 	const maxShardsPerSweep = 128
 	sweepCount := spaceCheckSweepCount
 	if isDiskFull {
-		sweepCount = min(1+len(store.shardsByID)/maxShardsPerSweep, sweepCount)
+		sweepCount = min(1+scheduler.Replicas.GetShardCount()/maxShardsPerSweep, sweepCount)
 	}
-	return (uint64(local.id)+store.maintenance.sweepCount)%uint64(sweepCount) == 0
+	return (uint64(local.ID)+scheduler.sweepCount)%uint64(sweepCount) == 0
 }
 
 // freesSpace ignores a gain that is small for the node, unless a disk is full.
-func (store *Store) freesSpace(local *localShard, current, next hlc.Timestamp, isDiskFull bool) bool {
-	minBytes := store.options.Budgets.WriteBufferBytes / 256
+func (scheduler *Scheduler) freesSpace(local Shard, current, next hlc.Timestamp, isDiskFull bool) bool {
+	minBytes := scheduler.WriteBufferBytes / 256
 	if isDiskFull {
 		minBytes = 0
 	}
-	return local.replica.GetMachine().GetTree().FreesSpace(current, next, minBytes)
+	return local.Replica.GetMachine().GetTree().FreesSpace(current, next, minBytes)
 }
 
 // isEarlyGCDue reports whether a leader should advance its shard to threshold in this sweep, before the next regular step.
-func (store *Store) isEarlyGCDue(local *localShard, threshold hlc.Timestamp) bool {
-	isDiskFull := local.replica.HasFullDisk()
-	return store.isSpaceCheckDue(local, isDiskFull) && store.freesSpace(local, local.replica.GetState().GCThreshold, threshold, isDiskFull)
+func (scheduler *Scheduler) isEarlyGCDue(local Shard, threshold hlc.Timestamp) bool {
+	isDiskFull := local.Replica.HasFullDisk()
+	return scheduler.isSpaceCheckDue(local, isDiskFull) && scheduler.freesSpace(local, local.Replica.GetState().GCThreshold, threshold, isDiskFull)
 }
 
 // reclaimSpace publishes a replica's GC threshold if that frees space, and has its compactions planned again.
-func (store *Store) reclaimSpace(local *localShard) {
-	isDiskFull := store.maintenance.isDiskFull
-	if !store.isSpaceCheckDue(local, isDiskFull) {
+func (scheduler *Scheduler) reclaimSpace(local Shard) {
+	isDiskFull := scheduler.Disk.IsFull()
+	if !scheduler.isSpaceCheckDue(local, isDiskFull) {
 		return
 	}
 	local.needsCompaction = true
-	if store.freesSpace(local, local.replica.GetCheckpointState().GCThreshold, local.replica.GetState().GCThreshold, isDiskFull) {
-		local.replica.RequestCheckpoint()
+	if scheduler.freesSpace(local, local.Replica.GetCheckpointState().GCThreshold, local.Replica.GetState().GCThreshold, isDiskFull) {
+		local.Replica.RequestCheckpoint()
 	}
 }
 
 // mustReleaseLog reports whether the log holds entries older than the history on a full disk. Their rows may be deleted.
-func (store *Store) mustReleaseLog(physicalTime hlc.Timestamp) bool {
-	return store.maintenance.isDiskFull && store.log.GetLowestTimestamp() < physicalTime.Add(-store.getHistory())
+func (scheduler *Scheduler) mustReleaseLog(physicalTime hlc.Timestamp) bool {
+	return scheduler.Disk.IsFull() && scheduler.log.GetLowestTimestamp() < physicalTime.Add(-scheduler.Erasure.GetHistory())
 }
 
 // getSpaceOptions returns the options that the compactions of all shards share.
-func (store *Store) getSpaceOptions() lsm.PlanOptions {
-	state, usage := &store.maintenance.compactions, store.maintenance.diskUsage
+func (scheduler *Scheduler) getSpaceOptions() lsm.PlanOptions {
+	state, usage := &scheduler.compactions, scheduler.Disk.GetUsage()
 	options := lsm.PlanOptions{
-		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: store.maintenance.isDiskFull, MinReclaimedFraction: cheapGarbageFraction,
-		MaxReclamationBytes: max(int64(usage.AvailableBytes)-int64(store.options.Budgets.getLogReserve(usage))-state.runningBytes, 0),
+		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: scheduler.Disk.IsFull(), MinReclaimedFraction: cheapGarbageFraction,
+		MaxReclamationBytes: max(int64(usage.AvailableBytes)-int64(scheduler.Disk.GetLogReserve(usage))-state.runningBytes, 0),
 	}
 	if options.IsDiskFull {
 		options.MinReclaimedFraction = fullDiskGarbageFraction
@@ -75,4 +75,14 @@ func (store *Store) getSpaceOptions() lsm.PlanOptions {
 		options.MinReclaimedFraction = budgetedGarbageFraction
 	}
 	return options
+}
+
+// GetSpareBytes returns how much disk space obsolete tables may keep for reuse.
+func (scheduler *Scheduler) GetSpareBytes() int64 {
+	usage := scheduler.Disk.GetUsage()
+	spareBytes := max(scheduler.compactions.tableBytes/8, scheduler.WriteBufferBytes/4)
+	if usage.AvailableBytes < 2*(scheduler.Disk.GetReserve(usage)+uint64(spareBytes)) {
+		return 0
+	}
+	return spareBytes
 }

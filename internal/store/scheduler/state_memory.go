@@ -1,7 +1,6 @@
-package store
+package scheduler
 
 import (
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 )
@@ -20,58 +19,49 @@ type stateMemory struct {
 	cacheBytes int64
 }
 
-// chargeStateMemory updates maintenance.state, and checkpoints the replicas that have much unpublished state.
-func (store *Store) chargeStateMemory() {
+// chargeStateMemory updates stateMemory, and checkpoints the replicas that have much unpublished state.
+func (scheduler *Scheduler) chargeStateMemory() {
 	var state stateMemory
 	var replicaCount int64
-	for local := range store.listReplicas() {
+	for local := range scheduler.Replicas.ListRunningShards() {
 		replicaCount++
-		machine := local.replica.GetMachine()
+		machine := local.Replica.GetMachine()
 		results := machine.GetResultStats()
 		tombstoneBytes, unpublishedBytes := machine.GetTree().EstimateTombstoneBytes()
 		state.resultBytes += results.MemoryBytes
 		state.tombstoneBytes += tombstoneBytes
 		if results.UnpublishedBytes+unpublishedBytes > maxUnpublishedStateBytes {
-			local.replica.RequestCheckpoint()
+			local.Replica.RequestCheckpoint()
 		}
 	}
-	budgets, totalBytes := &store.options.Budgets, state.resultBytes+state.tombstoneBytes
+	budgets, totalBytes := &scheduler.Budgets, state.resultBytes+state.tombstoneBytes
 	state.cacheBytes = min(totalBytes, budgets.BlockCacheBytes/8) // Indexes and the minimum of decoded blocks may need the rest.
-	store.engine.ReserveCacheBytes(state.cacheBytes - store.maintenance.state.cacheBytes)
-	store.maintenance.state = state
-	store.maintenance.compactions.stateBufferBytes.Store(min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4))
-	store.setMemoryLimits(replicaCount)
+	scheduler.engine.ReserveCacheBytes(state.cacheBytes - scheduler.stateMemory.cacheBytes)
+	scheduler.stateMemory = state
+	scheduler.compactions.stateBufferBytes.Store(min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4))
+	scheduler.setMemoryLimits(replicaCount)
 }
 
 // setMemoryLimits lets each shard's tombstones take what the others leave of the budget. A shard always
 // gets an equal share, so that the purges of one shard cannot block those of another.
-func (store *Store) setMemoryLimits(replicaCount int64) {
-	budgets := &store.options.Budgets
-	freeBytes := budgets.TombstoneBytes - store.maintenance.state.tombstoneBytes
-	for local := range store.listReplicas() {
-		if local.id == identity.DirectoryShardID { // The directory must stay writable.
+func (scheduler *Scheduler) setMemoryLimits(replicaCount int64) {
+	budgets := &scheduler.Budgets
+	freeBytes := budgets.TombstoneBytes - scheduler.stateMemory.tombstoneBytes
+	for local := range scheduler.Replicas.ListRunningShards() {
+		if local.ID == identity.DirectoryShardID { // The directory must stay writable.
 			continue
 		}
 		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}
 		if budgets.TombstoneBytes > 0 {
-			usedBytes, _ := local.replica.GetMachine().GetTree().EstimateTombstoneBytes()
+			usedBytes, _ := local.Replica.GetMachine().GetTree().EstimateTombstoneBytes()
 			shareBytes := budgets.TombstoneBytes / replicaCount
 			limits.TombstoneBytes, limits.UserTombstoneBytes = max(usedBytes+freeBytes, shareBytes), shareBytes/userShareDivisor
 		}
-		local.replica.SetMemoryLimits(limits)
+		local.Replica.SetMemoryLimits(limits)
 	}
 }
 
-// CheckTombstoneMemory returns why the shard's leader, which is this node, would refuse the range deletes of write, or nil.
-func (store *Store) CheckTombstoneMemory(id identity.ShardID, write *pb.WriteRequest) *pb.Error {
-	target, failure := store.findReplica(id)
-	if failure == nil {
-		_, failure = target.CheckTombstoneMemory(write)
-	}
-	return failure
-}
-
-// getBufferBudget returns the present limit of the write buffers. It is safe for concurrent use.
-func (store *Store) getBufferBudget() int64 {
-	return store.options.Budgets.WriteBufferBytes - store.maintenance.compactions.stateBufferBytes.Load()
+// GetStateMemory returns the last estimates of the memory of the deduplication results and of the range tombstones.
+func (scheduler *Scheduler) GetStateMemory() (resultBytes, tombstoneBytes int64) {
+	return scheduler.stateMemory.resultBytes, scheduler.stateMemory.tombstoneBytes
 }

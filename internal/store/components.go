@@ -1,0 +1,97 @@
+package store
+
+import (
+	"iter"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
+)
+
+// newStore creates the components that need no open file.
+func newStore(options Options) *Store {
+	budgets := options.Budgets
+	store := &Store{
+		options:    options,
+		shardsByID: make(map[identity.ShardID]*localShard),
+		disk:       &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}},
+		erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
+	}
+	store.sender = snapshot.NewSender(snapshot.SenderOptions{
+		BytesPerSecond: budgets.SnapshotBytesPerSecond, TransferCount: budgets.SnapshotCount,
+		Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
+		Random: options.Random, Logger: options.Logger, HasShard: store.HasShardFiles, OnReadError: store.handleReadError,
+		PermitsSnapshot: func(id identity.ShardID) bool { return store.adoption.permitsSnapshot(store.shardsByID[id]) },
+	})
+	store.scrubber = &scheduler.Scrubber{ScrubOptions: scheduler.ScrubOptions{
+		NodeID: options.NodeID, Period: budgets.ScrubPeriod, Replicas: replicaSet{store},
+		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
+	}}
+	store.scheduler = &scheduler.Scheduler{Options: scheduler.Options{
+		Budgets: scheduler.Budgets{
+			WriteBufferBytes: budgets.WriteBufferBytes, BlockCacheBytes: budgets.BlockCacheBytes, TombstoneBytes: budgets.TombstoneBytes,
+			LogBytes: budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
+		},
+		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
+		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: store.disk, Erasure: store.erasure, Scrubber: store.scrubber,
+	}}
+	return store
+}
+
+// attachStorage gives the components the engine, the log and the host, before any replica is opened.
+func (store *Store) attachStorage() {
+	options := &store.options
+	store.scheduler.AttachStorage(store.engine, store.log, store.host)
+	store.receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{
+		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,
+		Engine: store.engine, Installer: snapshotInstaller{store}, OnTransferStarted: store.sampleErasedThrough, OnFailure: store.fail,
+	})
+}
+
+// replicaSet is the view of the replicas that the components get.
+type replicaSet struct{ store *Store }
+
+func (local *localShard) getScheduledShard() scheduler.Shard {
+	return scheduler.Shard{ID: local.id, Span: local.span, Replica: local.replica, ShardState: &local.schedule}
+}
+
+func (set replicaSet) ListRunningShards() iter.Seq[scheduler.Shard] {
+	return func(yield func(scheduler.Shard) bool) {
+		for local := range set.store.listReplicas() {
+			if !yield(local.getScheduledShard()) {
+				return
+			}
+		}
+	}
+}
+
+func (set replicaSet) FindRunningReplica(id identity.ShardID) *replica.Replica {
+	if local := set.store.shardsByID[id]; local != nil {
+		return local.replica
+	}
+	return nil
+}
+
+func (set replicaSet) GetShardCount() int { return len(set.store.shardsByID) }
+
+func (set replicaSet) DescribeLogOwner(id identity.ShardID) scheduler.LogOwner {
+	store := set.store
+	owner := scheduler.LogOwner{
+		HasSnapshotOffer: store.loss.offeredShards[id], AwaitsRejoin: store.loss.isAffected(id) && !store.isAdmitted(id),
+	}
+	if local := store.shardsByID[id]; local != nil {
+		owner.HasShard, owner.Replica = true, local.replica
+		if local.keptLog != nil && !local.isBusy {
+			owner.KeptLog, owner.KeptCheckpoint = local.keptLog.Group, local.keptLog.checkpoint
+		}
+	}
+	return owner
+}
+
+func (set replicaSet) HasKeptFiles() bool { return set.store.hasKeptFiles() }
+
+func (set replicaSet) HandleStorageError(failed *replica.Replica, err error) {
+	set.store.handleStorageError(failed, err)
+}

@@ -1,0 +1,116 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+type clockStepFilters struct {
+	// clockSteps delays a forward step by getClockStepDelay, and historySteps by the whole history.
+	clockSteps, historySteps hlc.StepFilter
+}
+
+// getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
+// end the history. Of a lasting one, all but getMaxGCLag is followed, because it may be the end of a suspension.
+// The rest waits until the versions from before the step have left the history.
+func (scheduler *Scheduler) getGCTime() hlc.Timestamp {
+	steps, clock := &scheduler.steps, scheduler.Clock
+	return scheduler.limitGCLag(steps.historySteps.GetTime(clock, scheduler.Erasure.GetHistory()), steps.clockSteps.GetTime(clock, scheduler.getClockStepDelay()))
+}
+
+// getMaxGCLag returns how far the GC threshold may fall behind its schedule without delaying getScheduledTarget.
+func (scheduler *Scheduler) getMaxGCLag() time.Duration { return 2 * scheduler.Erasure.GetSlack() }
+
+// limitGCLag returns the time closest to preferred that is at most latest, and within getMaxGCLag of the physical time if latest is.
+func (scheduler *Scheduler) limitGCLag(preferred, latest hlc.Timestamp) hlc.Timestamp {
+	return min(max(preferred, scheduler.Clock.GetPhysicalTime().Add(-scheduler.getMaxGCLag())), latest)
+}
+
+func (scheduler *Scheduler) getClockStepDelay() time.Duration {
+	return min(scheduler.Erasure.GetHistory(), scheduler.getMaxGCLag(), time.Hour)
+}
+
+// limitGCTime returns the time from which a leader measures the history. A new process cannot tell an outage from
+// clocks that are ahead, so it takes the time by which the shard's last request for a GC threshold is overdue for a forward step.
+func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.Timestamp {
+	steps, state := &scheduler.steps, local.Replica.GetState()
+	age := steps.clockSteps.GetAge(scheduler.Clock)
+	if age >= scheduler.Erasure.GetHistory() || state.GCThreshold == 0 {
+		return gcTime
+	}
+	limit := max(state.GCThreshold, state.RequestedGCThreshold).Add(state.GCPolicy.GetHistory())
+	if state.AppliedTerm >= local.Replica.GetRoute().Term { // Otherwise the log may hold a later threshold.
+		if local.maxStartTime == 0 {
+			local.maxStartTime = limit.Add(scheduler.Erasure.GetGCInterval() - age)
+		}
+		limit = local.maxStartTime.Add(age)
+	}
+	if age >= scheduler.getClockStepDelay() {
+		return scheduler.limitGCLag(limit, gcTime)
+	}
+	return min(gcTime, limit)
+}
+
+// advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
+func (scheduler *Scheduler) advanceErasure(local Shard, physicalTime hlc.Timestamp) {
+	published, applied := local.Replica.GetCheckpointState(), local.Replica.GetState()
+	target := scheduler.Erasure.getShardTarget(local.ID, applied.GetReadThreshold(), physicalTime)
+	switch {
+	case local.Replica.GetMachine().GetTree().GetErasedThrough() >= target:
+	case published.GCThreshold < min(applied.GCThreshold, target), published.GetReadThreshold() < min(applied.GetReadThreshold(), target):
+		local.Replica.RequestCheckpoint()
+	default:
+		local.needsCompaction = true
+	}
+}
+
+// ProposeMaintenance makes a leader advance its shard's GC policy, GC threshold and cluster version.
+func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Timestamp, now time.Duration) {
+	leader, state := local.Replica, local.Replica.GetState()
+	retryFailure := func(result shard.Result) {
+		if result.Error != nil {
+			local.nextGCTime = 0
+		}
+	}
+	if version := scheduler.clusterVersion; state.ClusterVersion < version {
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, retryFailure)
+	}
+	// A shard without a policy collects nothing, because the first one may have holds.
+	if scheduler.proposeGCPolicy(local); state.GCPolicy == nil {
+		return
+	}
+	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
+	interval, threshold := scheduler.Erasure.GetGCInterval(), scheduler.limitGCTime(local, physicalTime).Add(-state.GCPolicy.GetHistory())
+	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.Span))
+	// After the history was raised, threshold stays below the shard's for the added time.
+	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
+	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
+	// A step that frees no space must not spend the log budget, which reads need.
+	if isStepDue && !leader.NeedsLogBudget() || scheduler.isEarlyGCDue(local, heldThreshold) {
+		local.nextGCTime = now + min(interval, time.Minute)/2
+		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
+	}
+}
+
+// proposeGCPolicy makes a leader log the node's policy if that is newer than its shard's, and differs for the shard.
+func (scheduler *Scheduler) proposeGCPolicy(local Shard) {
+	policy, logged := scheduler.Erasure.policy.Load(), local.Replica.GetState().GCPolicy
+	if policy.GetVersion() <= logged.GetVersion() {
+		return
+	}
+	if local.ID == identity.DirectoryShardID {
+		policy = policy.CopyWithoutHolds()
+	}
+	if policy = policy.ClipTo(local.Replica.GetState().Descriptor.GetKeySpan()); !policy.HasSameEffect(logged) {
+		command := &shardpb.Command{Kind: &shardpb.Command_SetGcPolicy{SetGcPolicy: policy}}
+		local.Replica.Propose(command, func(shard.Result) { local.nextGCTime = 0 })
+	}
+}
+
+// SetClusterVersion sets the version that ProposeMaintenance logs.
+func (scheduler *Scheduler) SetClusterVersion(version uint32) { scheduler.clusterVersion = version }

@@ -1,0 +1,145 @@
+// Package scheduler decides when a node's replicas checkpoint, compact, erase, truncate their logs and verify their tables.
+//
+// Everything here belongs to the node's event loop unless its comment says otherwise.
+package scheduler
+
+import (
+	"iter"
+	"log/slog"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
+)
+
+const (
+	// MaintenanceInterval is the period at which the budgets are enforced.
+	MaintenanceInterval = 100 * time.Millisecond
+	// SweepInterval is the period of the work that visits every replica.
+	SweepInterval = 500 * time.Millisecond
+	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
+	leaderQuerySweepCount = 120
+	maxCheckpointCount    = 8
+)
+
+// Shard is a shard whose replica is running.
+type Shard struct {
+	ID      identity.ShardID
+	Span    keyspan.Span
+	Replica *replica.Replica
+	*ShardState
+}
+
+// ShardState is the scheduler's state of one shard. It outlives a replica that a snapshot replaces.
+type ShardState struct {
+	needsCompaction, isCompacting bool
+	nextGCTime                    time.Duration
+	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
+	maxStartTime hlc.Timestamp
+}
+
+// RequestCompaction makes the scheduler plan the shard's compactions again.
+func (state *ShardState) RequestCompaction() { state.needsCompaction = true }
+
+// ReplicaSet is the scheduler's view of the node's replicas.
+type ReplicaSet interface {
+	// ListRunningShards yields the shards in a repeatable order.
+	ListRunningShards() iter.Seq[Shard]
+	// FindRunningReplica returns nil if the shard has none.
+	FindRunningReplica(identity.ShardID) *replica.Replica
+	// GetShardCount includes the shards whose replica is stopped.
+	GetShardCount() int
+	DescribeLogOwner(identity.ShardID) LogOwner
+	// HasKeptFiles reports whether the node keeps files after a loss.
+	HasKeptFiles() bool
+	// HandleStorageError stops the replica.
+	HandleStorageError(*replica.Replica, error)
+}
+
+// OutgoingSnapshots reports which entries the receivers of a leader's snapshots will need.
+type OutgoingSnapshots interface {
+	IsLogNeeded(leader *replica.Replica) bool
+	GetLowestIndex(leader *replica.Replica) uint64
+}
+
+// Budgets are the fields of store.Budgets that the scheduler enforces.
+type Budgets struct {
+	WriteBufferBytes, BlockCacheBytes, TombstoneBytes, LogBytes int64
+	CompactionCount, CrossShardOperationCount                   int
+}
+
+// Options configures a Scheduler.
+type Options struct {
+	Budgets
+	Loop      env.Loop
+	Executor  env.Executor
+	Clock     *hlc.Clock
+	Logger    *slog.Logger
+	Replicas  ReplicaSet
+	Snapshots OutgoingSnapshots
+	Disk      *diskspace.Tracker
+	Erasure   *ErasureSchedule
+	Scrubber  *Scrubber
+}
+
+// Scheduler starts the background work of a node's replicas.
+type Scheduler struct {
+	Options
+	engine *lsm.Engine
+	log    *raftlog.Log
+	host   *replica.Host
+
+	nextRotationTime, nextTruncationTime, nextCheckpointTime time.Duration
+	// pauseStartTime is when the applies were paused, or zero.
+	pauseStartTime time.Duration
+	// checkedBufferBytes is the size of the write buffers at the last enforceBufferBudget.
+	checkedBufferBytes int64
+	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
+	nextRewriteBytes uint64
+
+	sweepCount     uint64
+	clusterVersion uint32
+	compactions    compactionState
+	steps          clockStepFilters
+	stateMemory    stateMemory
+}
+
+// AttachStorage must precede all work. It is separate from Options, because the engine is opened with PaceFlush and PaceCompaction.
+func (scheduler *Scheduler) AttachStorage(engine *lsm.Engine, log *raftlog.Log, host *replica.Host) {
+	scheduler.engine, scheduler.log, scheduler.host = engine, log, host
+}
+
+// SweepReplicas visits every running replica. Call it once per SweepInterval.
+func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
+	scheduler.sweepCount++
+	physicalTime, gcTime := scheduler.Clock.GetPhysicalTime(), scheduler.getGCTime()
+	for local := range scheduler.Replicas.ListRunningShards() {
+		scheduler.advanceErasure(local, physicalTime)
+		scheduler.reclaimSpace(local)
+		if merge := local.Replica.GetMachine().GetTree().PlanTombstoneMerge(); merge != nil {
+			scheduler.Executor.Submit(env.TaskBackground, merge)
+		}
+		local.Replica.OfferCatchUp()
+		if local.Replica.IsLeader() {
+			scheduler.ProposeMaintenance(local, gcTime, now)
+		} else if (uint64(local.ID)+scheduler.sweepCount)%leaderQuerySweepCount == 0 {
+			local.Replica.QueryLeader()
+		}
+	}
+	scheduler.chargeStateMemory()
+	scheduler.MeasureGarbage()
+	scheduler.Scrubber.startStep(now, scheduler.compactions.tableBytes)
+}
+
+// EnforceBudgets starts the checkpoints, truncations and compactions that are due.
+func (scheduler *Scheduler) EnforceBudgets() {
+	scheduler.enforceBufferBudget()
+	scheduler.TruncateLog()
+	scheduler.startCompactions()
+}

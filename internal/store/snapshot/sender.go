@@ -1,0 +1,315 @@
+// Package snapshot transfers checkpoints between nodes. The store decides whether to accept one, and installs it.
+//
+// Everything here belongs to the node's event loop unless its comment says otherwise.
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/minio/minlz"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/storepb"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+const (
+	// MaxRunningCount bounds the transfers that a node sends at once.
+	MaxRunningCount = 8
+	// snapshotChunkBytes bounds the metadata and data of a chunk, whatever the size of a row. The windows of all
+	// transfers then take 4 s at the lowest rate limit, well within ChunkTimeout.
+	snapshotChunkBytes = 256 << 10
+	// snapshotWindow is the number of unanswered chunks, with which reading, sending and writing overlap.
+	snapshotWindow = 4
+	// A transfer has that window only while its chunks are answered within maxPipelinedRoundTrip. Otherwise they
+	// would wait behind each other on a slow link until they time out.
+	maxPipelinedRoundTrip = time.Second
+	// ChunkTimeout bounds the wait for a chunk, and for its reply.
+	ChunkTimeout = 10 * time.Second
+	// snapshotResendDelay is the wait after the transport's queue had no room for a chunk.
+	snapshotResendDelay = 20 * time.Millisecond
+	// snapshotRetryDelay separates the attempts for one follower.
+	snapshotRetryDelay = 200 * time.Millisecond
+	// snapshotCatchUpTime is how long the log is kept for a follower that has installed a snapshot.
+	snapshotCatchUpTime = time.Second
+)
+
+var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128).AsBulk()
+
+// SenderOptions configures a Sender.
+type SenderOptions struct {
+	// BytesPerSecond bounds the compressed chunks of all transfers.
+	BytesPerSecond int64
+	// TransferCount is how many transfers run at once, or zero for MaxRunningCount.
+	TransferCount int
+	Loop          env.Loop
+	Executor      env.Executor
+	Endpoint      *rpc.Endpoint
+	Liveness      *liveness.Monitor
+	Random        *rand.Rand
+	Logger        *slog.Logger
+	// HasShard reports whether the node holds a shard, and PermitsSnapshot whether its replica may replace that of a peer.
+	HasShard, PermitsSnapshot func(identity.ShardID) bool
+	// OnReadError reports a failed read of a replica's checkpoint.
+	OnReadError func(*replica.Replica, error)
+}
+
+// Sender transfers the snapshots that this node's leaders owe to their followers.
+type Sender struct {
+	SenderOptions
+	transfers    []*outgoingSnapshot
+	runningCount int
+	// nextSendTime is when the rate limit permits another chunk.
+	nextSendTime time.Duration
+	// catchUpDeadlines hold how long each shard's log is kept after the last snapshot that its replica sent.
+	catchUpDeadlines     map[identity.ShardID]time.Duration
+	sentCount, sentBytes uint64
+}
+
+// NewSender returns a Sender without transfers.
+func NewSender(options SenderOptions) *Sender {
+	return &Sender{SenderOptions: options, catchUpDeadlines: map[identity.ShardID]time.Duration{}}
+}
+
+type outgoingSnapshot struct {
+	leader         *replica.Replica
+	follower       identity.ReplicaID
+	isStarted      bool
+	reader         *lsm.SnapshotReader
+	appliedIndex   uint64 // That of the reader's checkpoint, or lower.
+	unsentMetadata []byte
+	// unsentData is the rest of the reader's last chunk, which ends the snapshot if isReaderDone is set.
+	unsentData   []byte
+	isReaderDone bool
+	// chunk is the next one to send, without its data. It is nil after the last.
+	chunk *storepb.SnapshotChunk
+	// unansweredCount includes the chunk that is being read.
+	unansweredCount int
+	isPipelined     bool
+	// While isReading is set, a task uses the reader.
+	isReading, isFinished bool
+}
+
+// QueueTransfer schedules a snapshot of leader for follower, unless one is queued or running.
+func (sender *Sender) QueueTransfer(leader *replica.Replica, follower identity.ReplicaID) {
+	if !slices.ContainsFunc(sender.transfers, func(other *outgoingSnapshot) bool { return other.leader == leader && other.follower == follower }) {
+		sender.transfers = append(sender.transfers, &outgoingSnapshot{leader: leader, follower: follower})
+		sender.Loop.Defer(env.PhaseSubmit, sender.StartTransfers)
+	}
+}
+
+// isSnapshotNeeded reports whether the follower can still use the snapshot.
+func (sender *Sender) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
+	node := transfer.follower.GetNode()
+	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed() ||
+		transfer.leader.IsBetweenLeaderAnd(node)
+	return isResponsible && sender.Liveness.IsLive(node) &&
+		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
+}
+
+// IsLogNeeded reports whether a follower is about to need the entries after a snapshot.
+// Without them it would need another one, possibly for ever.
+func (sender *Sender) IsLogNeeded(leader *replica.Replica) bool {
+	return sender.Loop.GetMonotonicTime() < sender.catchUpDeadlines[leader.GetShardID()] ||
+		slices.ContainsFunc(sender.transfers, func(transfer *outgoingSnapshot) bool { return transfer.leader == leader && transfer.reader != nil })
+}
+
+// GetLowestIndex returns an index that leader's checkpoint covers, and after which every follower of
+// IsLogNeeded continues. It is zero while one catches up.
+func (sender *Sender) GetLowestIndex(leader *replica.Replica) uint64 {
+	if sender.Loop.GetMonotonicTime() < sender.catchUpDeadlines[leader.GetShardID()] {
+		return 0
+	}
+	index := leader.GetCheckpointState().AppliedIndex
+	for _, transfer := range sender.transfers {
+		if transfer.leader == leader && transfer.reader != nil {
+			index = min(index, transfer.appliedIndex)
+		}
+	}
+	return index
+}
+
+// StartTransfers starts the queued transfers whose checkpoint has the current descriptor.
+func (sender *Sender) StartTransfers() {
+	for _, transfer := range sender.transfers {
+		leader := transfer.leader
+		switch {
+		case transfer.isStarted:
+		case !sender.isSnapshotNeeded(transfer) || !sender.PermitsSnapshot(leader.GetShardID()):
+			transfer.isStarted = true
+			sender.retireSnapshot(transfer, false)
+		case leader.GetSnapshotSource() == nil:
+			leader.RequestCheckpoint()
+		case sender.runningCount < cmp.Or(sender.TransferCount, MaxRunningCount):
+			sender.runningCount++
+			erasedThrough, openSnapshot := leader.GetMachine().GetTree().GetErasedThrough(), leader.GetSnapshotSource()
+			transfer.isStarted, transfer.appliedIndex, transfer.reader = true, leader.GetCheckpointState().AppliedIndex, openSnapshot()
+			transfer.chunk = &storepb.SnapshotChunk{
+				ShardId: uint64(leader.GetShardID()), TransferId: sender.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
+				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
+			}
+			sender.readSnapshotChunk(transfer)
+		}
+	}
+}
+
+// fillChunk runs in a task. The first chunk has no rows, so the receiver lowers its erasure watermark
+// while this node still holds them, however long the network delays a chunk.
+func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err error) {
+	if chunk.Sequence == 0 {
+		transfer.unsentMetadata = transfer.reader.JoinMetadata()
+		summary, watermark, err := shard.SummarizeMetadata(transfer.reader.GetMetadata())
+		chunk.Summary, chunk.UnresolvedWatermark = summary, uint64(watermark)
+		return err
+	}
+	length := min(len(transfer.unsentMetadata), snapshotChunkBytes)
+	chunk.Metadata, transfer.unsentMetadata = transfer.unsentMetadata[:length], transfer.unsentMetadata[length:]
+	if len(transfer.unsentMetadata) > 0 {
+		return nil
+	}
+	if len(transfer.unsentData) == 0 {
+		var data []byte
+		if data, transfer.isReaderDone, err = transfer.reader.ReadChunk(snapshotChunkBytes); err != nil {
+			return err
+		}
+		if transfer.unsentData, err = minlz.Encode(nil, data, minlz.LevelFastest); err != nil {
+			return err
+		}
+	}
+	length = min(len(transfer.unsentData), snapshotChunkBytes-length)
+	chunk.Data, transfer.unsentData = transfer.unsentData[:length], transfer.unsentData[length:]
+	chunk.IsDataPartial = len(transfer.unsentData) > 0
+	chunk.IsLast = transfer.isReaderDone && !chunk.IsDataPartial
+	return nil
+}
+
+// closeReader releases the checkpoint of a finished transfer, unless a task still reads it.
+func (transfer *outgoingSnapshot) closeReader() {
+	if !transfer.isReading {
+		transfer.reader.Close()
+		transfer.reader = nil
+	}
+}
+
+// readSnapshotChunk reads and sends the next chunk, if the window has room for it.
+func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
+	chunk := transfer.chunk
+	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || transfer.unansweredCount > 0 && !transfer.isPipelined {
+		return
+	}
+	transfer.isReading, transfer.chunk = true, nil
+	transfer.unansweredCount++
+	env.RunTask(sender.Executor, sender.Loop, env.TaskFlush, func() error { return transfer.fillChunk(chunk) }, func(err error) {
+		transfer.isReading = false
+		switch {
+		case transfer.isFinished:
+			transfer.closeReader()
+		case err != nil:
+			sender.finishSnapshot(transfer, err)
+			sender.OnReadError(transfer.leader, err)
+		default:
+			now := sender.Loop.GetMonotonicTime()
+			sendTime := max(sender.nextSendTime, now)
+			sender.nextSendTime = sendTime + time.Duration(int64(chunk.SizeVT())*int64(time.Second)/sender.BytesPerSecond)
+			sender.Loop.Schedule(sendTime-now, func() { sender.sendSnapshotChunk(transfer, chunk, sendTime) })
+			if !chunk.IsLast {
+				transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
+				sender.readSnapshotChunk(transfer)
+			}
+		}
+	})
+}
+
+// sendSnapshotChunk sends chunk, whose first attempt is at sendTime.
+func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk, sendTime time.Duration) {
+	if transfer.isFinished {
+		return
+	}
+	node := transfer.follower.GetNode()
+	snapshotMethod.Call(sender.Endpoint, node, chunk, ChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
+		elapsed, isDelivered := sender.Loop.GetMonotonicTime()-sendTime, !errors.Is(err, rpc.ErrNotDelivered)
+		if isDelivered {
+			sender.sentBytes += uint64(len(chunk.Data))
+		}
+		switch {
+		case transfer.isFinished:
+		case !isDelivered && elapsed < ChunkTimeout && sender.Liveness.IsLive(node):
+			sender.Loop.Schedule(snapshotResendDelay, func() { sender.sendSnapshotChunk(transfer, chunk, sendTime) })
+		case err != nil:
+			sender.finishSnapshot(transfer, err)
+		case reply.IsComplete:
+			sender.sentCount++
+			sender.finishSnapshot(transfer, nil)
+		case reply.Refusal != "" || chunk.IsLast:
+			sender.finishSnapshot(transfer, errors.New(reply.Refusal))
+			if reply.RequiredIndex != 0 && !transfer.leader.IsClosed() {
+				transfer.leader.AdvanceCheckpoint(reply.RequiredIndex, reply.CommittedTerm)
+			}
+		// A committed snapshot is useful whoever leads, so only the sender's removal ends it early.
+		case transfer.leader.IsClosed():
+			sender.finishSnapshot(transfer, errors.New("the sending replica was closed"))
+		default:
+			transfer.isPipelined = chunk.Sequence > 0 && elapsed < maxPipelinedRoundTrip
+			transfer.unansweredCount--
+			sender.readSnapshotChunk(transfer)
+		}
+	})
+}
+
+func (sender *Sender) finishSnapshot(transfer *outgoingSnapshot, err error) {
+	if err != nil {
+		sender.Logger.Debug("snapshot failed", "shard", transfer.leader.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
+	}
+	transfer.isFinished = true
+	transfer.closeReader()
+	if id := transfer.leader.GetShardID(); sender.HasShard(id) && err == nil {
+		sender.catchUpDeadlines[id] = sender.Loop.GetMonotonicTime() + snapshotCatchUpTime
+	}
+	sender.runningCount--
+	sender.retireSnapshot(transfer, err == nil)
+	sender.StartTransfers()
+}
+
+// retireSnapshot lets Raft continue with the follower: at once after a success, otherwise later.
+func (sender *Sender) retireSnapshot(transfer *outgoingSnapshot, isInstalled bool) {
+	delay := snapshotRetryDelay
+	if isInstalled {
+		delay = 0
+	}
+	sender.Loop.Schedule(delay, func() {
+		sender.transfers = slices.DeleteFunc(sender.transfers, func(other *outgoingSnapshot) bool { return other == transfer })
+		transfer.leader.ReportSnapshot(transfer.follower, isInstalled)
+	})
+}
+
+// RemoveShard drops the state of a shard that the node no longer holds.
+func (sender *Sender) RemoveShard(id identity.ShardID) { delete(sender.catchUpDeadlines, id) }
+
+// GetRunningCount returns the number of transfers that have started and not finished.
+func (sender *Sender) GetRunningCount() int { return sender.runningCount }
+
+// GetSentTotals returns the number of completed transfers, and the compressed bytes of all delivered chunks.
+func (sender *Sender) GetSentTotals() (snapshotCount, byteCount uint64) {
+	return sender.sentCount, sender.sentBytes
+}
+
+// AddWatermarks adds the watermarks of the running transfers to builder.
+func (sender *Sender) AddWatermarks(builder *watermark.Builder) {
+	for _, transfer := range sender.transfers {
+		if transfer.reader != nil { // It pins its tables, but not the manifest that holds its metadata.
+			erasedThrough, _ := shard.InspectMetadata(transfer.reader.GetMetadata())
+			builder.AddAllKeys(erasedThrough)
+		}
+	}
+}

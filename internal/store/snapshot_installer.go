@@ -1,0 +1,188 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/store/storepb"
+)
+
+// snapshotInstaller implements snapshot.Installer.
+type snapshotInstaller struct{ *Store }
+
+func (store snapshotInstaller) ReclaimSpace(incoming *snapshot.Incoming) {
+	store.discardCorruptTables(incoming.Spec.ShardID)
+	store.removeKeptFilesForSnapshot()
+}
+
+// CheckSnapshot returns a reply if the snapshot must not be installed.
+func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *storepb.SnapshotReply {
+	store.ObserveDescriptor(incoming.State.Descriptor)
+	incoming.IsFromLeader = incoming.IsFromLeader && !store.findKeptLog(incoming).hasEntryAfterTerm(incoming.SenderTerm)
+	local := store.shardsByID[incoming.Spec.ShardID]
+	if incoming.IsFromLeader && (local == nil || local.replica == nil || local.replica.GetStatus().Term <= incoming.SenderTerm) {
+		store.loss.offeredShards[incoming.Spec.ShardID] = true
+	}
+	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
+	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
+	if local != nil && local.replica != nil && local.replicaID == incoming.Spec.ReplicaID &&
+		local.replica.GetStatus().CommitIndex >= incoming.State.AppliedIndex {
+		return &storepb.SnapshotReply{IsComplete: true}
+	}
+	if reply := store.findKeptLog(incoming).checkSnapshot(incoming); reply != nil {
+		return reply
+	}
+	// The other replica has yet to apply a split, or to learn of its removal.
+	if other := store.findOverlap(incoming.State.Descriptor); other != nil {
+		if other.replica != nil {
+			other.replica.QueryLeader()
+		}
+		return snapshot.MakeRefusal("the span overlaps the replica of shard %d", other.id)
+	}
+	switch {
+	case store.hasFailed:
+		return snapshot.MakeRefusal("the node has failed")
+	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID):
+		return snapshot.MakeRefusal("the replica has been removed from its shard")
+	case store.disk.IsFull() && local == nil:
+		if incoming.IsFromLeader {
+			store.removeKeptFilesForSnapshot()
+		}
+		return snapshot.MakeRefusal("the disk is full")
+	case local == nil && store.checkNewReplica != nil:
+		role := incoming.State.Descriptor.FindReplica(store.options.NodeID).Role
+		if err := store.checkNewReplica(NewReplica{incoming.Spec.ShardID, role, store.isSkippedChild(incoming.Spec)}); err != nil {
+			return snapshot.MakeRefusal("%v", err)
+		}
+	case local == nil:
+	case local.isBusy || local.replicaID != incoming.Spec.ReplicaID:
+		return snapshot.MakeRefusal("the node holds another replica of the shard")
+	case local.replica != nil && local.replica.CommitPendingSplit(incoming.State):
+		return snapshot.MakeRefusal("the replica first applies a split from its log")
+	}
+	return nil
+}
+
+// discardCorruptTables makes room for the snapshot that rebuilds a corrupt replica. Its tables serve nothing, but stay
+// while the disk has room, or while no leader shows that the shard does without them.
+func (store snapshotInstaller) discardCorruptTables(id identity.ShardID) {
+	local := store.shardsByID[id]
+	if local == nil || local.corruption == nil || local.isBusy {
+		return
+	}
+	local.isBusy, local.mayDiscardTables = true, true
+	var discardableIDs []identity.ShardID
+	for other := range store.listShards() {
+		if other.mayDiscardTables {
+			discardableIDs = append(discardableIDs, other.id)
+		}
+	}
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return store.engine.DiscardTables(id, discardableIDs) }, func(err error) {
+		if local.isBusy = false; err != nil {
+			store.options.Logger.Error("cannot remove the tables of a corrupt replica", "shard", id, "error", err)
+		}
+	})
+}
+
+// InstallSnapshot replaces the shard's checkpoint and reopens its replica as a restart would,
+// except that an uninterrupted replica keeps its incarnation.
+func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, respond func(*storepb.SnapshotReply)) {
+	if reply := store.CheckSnapshot(incoming); reply != nil {
+		store.receiver.AbortTransfer(incoming)
+		respond(reply)
+		return
+	}
+	if kept := store.findKeptLog(incoming); kept.isReplacedBy(incoming) {
+		store.removeKeptLog(kept, func() { store.InstallSnapshot(incoming, respond) })
+		return
+	}
+	local := store.shardsByID[incoming.Spec.ShardID]
+	isNew := local == nil
+	if isNew {
+		local = store.reserveShard(incoming.Spec.ShardID, incoming.Spec.ReplicaID, incoming.Spec.Span)
+	}
+	previous := local.replica
+	install := func() {
+		var machine *shard.Machine
+		var installErr error
+		var usage env.DiskUsage
+		env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() (err error) {
+			var tree *lsm.Tree
+			var metadata []byte
+			tree, metadata, installErr = incoming.InstallTree()
+			if installErr != nil {
+				if !errors.Is(installErr, syscall.ENOSPC) {
+					return installErr
+				}
+				if previous == nil {
+					return nil
+				}
+				if tree, metadata, err = store.engine.ReopenTree(local.id); err != nil {
+					return err
+				}
+			}
+			machine, err = shard.Open(tree, metadata)
+			if err == nil {
+				usage, err = store.MeasureDisk()
+			}
+			return err
+		}, func(err error) {
+			store.receiver.FinishTransfer(incoming)
+			if err == nil && machine != nil {
+				_, err = store.openReplica(machine)
+			}
+			if err != nil {
+				// The shard stays busy, and its log records stay for the next start.
+				store.fail(fmt.Errorf("install a snapshot of shard %d: %w", local.id, err))
+				return
+			}
+			local.isBusy = false
+			if installErr != nil {
+				store.log.CancelReservation(makeGroupKey(incoming.Spec))
+				store.restoreShard(local)
+				respond(snapshot.MakeRefusal("install the snapshot: %v", installErr))
+				return
+			}
+			var incarnation rejoin.Machine
+			switch {
+			case previous != nil:
+				incarnation = previous.GetRejoin()
+			case isNew:
+				incarnation = store.openFirstRejoin(local)
+			default:
+				incarnation = local.replica.OpenRejoin(true)
+			}
+			store.stats.InstalledSnapshots++
+			store.recordDiskUsage(usage) // A learner's first response must tell its leader if the snapshot has filled the disk.
+			store.startReplica(local, incarnation, childCampaignDelay)
+			if isNew && store.getRecordedDescriptor != nil {
+				store.ObserveDescriptor(store.getRecordedDescriptor(local.id)) // It skipped the shard while that was busy.
+			}
+			respond(&storepb.SnapshotReply{IsComplete: true})
+		})
+	}
+	store.stopReplica(local, func() {
+		if isNew {
+			store.reserveSkippedChild(incoming.Spec, install)
+		} else {
+			store.recordSkippedSplit(previous, incoming.Spec.Span, install)
+		}
+	})
+}
+
+// restoreShard undoes an installation that found the disk full. A replica that was stopped for it
+// continues from its own checkpoint and log, as after a restart.
+func (store snapshotInstaller) restoreShard(local *localShard) {
+	if local.replica != nil {
+		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), childCampaignDelay)
+	} else if local.corruption == nil {
+		store.releaseShard(local)
+	}
+}
