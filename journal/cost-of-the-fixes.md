@@ -42,3 +42,18 @@ No run had an error or a violation.
 | | Write p99, ms | 43.0; 74.2; 50.2 | 35.8; 53.3; 43.5 |
 
 The newer commit's p99 at light load is worse in two of three pairs. Whether the host or the code caused that is not known.
+
+## Format version 6
+
+`0e3393e` against `08e7a5d`, which has loads, the fixed replication factor, successors and logged policies, in the same way. No run had an error or a violation.
+The virtual CPUs waited 349 and 217 s for their host in the first pair, and at most 10 s in the others.
+
+| Point | Measure | `0e3393e` | `08e7a5d` |
+|---|---|---|---|
+| `light` | Rows/s per core | 7,919; 8,739; 9,362 | 8,361; 10,179; 9,424 |
+| | Write p99, ms | 18.2; 14.0; 12.9 | 16.5; 13.1; 13.1 |
+| `saturated` | Rows/s per core | 18,985; 26,407; 27,219 | 22,488; 27,280; 26,229 |
+| | Rows/s | 62,770; 111,012; 108,132 | 85,190; 111,623; 106,862 |
+| | Write p99, ms | 59.9; 29.3; 23.7 | 41.0; 23.3; 23.3 |
+
+The difference is within the variation between runs. Mutual TLS, where historical reads and purges take another round trip, was not measured.
