@@ -32,12 +32,28 @@ The plan counts the whole selected log as committed. The planner then knows each
   The plan stores the timestamp at the commit index, and names the purges beyond it.
 - **The first endpoint identifies the cluster.** The model of concurrent commands found it alone in the successor of a run that had lost the race.
 - **One survey is consistent.** At seed 5,886 a survey saw one node with a plan, and the others before they froze, and so excluded a healthy node. The command checks again after its own freezes.
+- **A voter that has logged its own removal can be ignored,** because both halves of a joint configuration have its entries. But the old voters alone commit the start of
+  that configuration. The planner's model lost an acknowledged write at seed 4,467, and a test of real stores repeated that with two missing nodes. The plan now cuts that log before the removal.
+- **Only the selected log creates children.** At seed 2,128 the child's one replica was corrupt, while lagging parents still had the split to apply.
 - **A split has a child.** The store narrowed a parent's reserved span only when it started children.
 - **The log can be written without the loop.** That held in the simulation and on tmpfs. On ext4 a direct write completes on the loop, so each node that discarded a replica exited.
   A model tester found it on real processes.
 - **A node ID belongs to a disk.** In 13 of 5,000 simulation seeds, a node repeated its registration in the successor, and got the ID that the recovery had excluded.
 
+## Checks
+
+| Check | Result |
+|---|---|
+| The planner on 50,000 model clusters, each recovered up to three times | 134,953 plans and 10,175 refusals, with 77,061 joint configurations, 15,916 logs without tables, 242 merges and 30 planned splits. Two faulty nodes lose no write. |
+| Three interleaved commands that can crash, 50,000 seeds in each of two variants | One more run leaves all nodes in one successor, or a quorum if the commands reached different nodes. |
+| The simulation, with crashes during the recovery | 400 seeds pass. |
+| Four mutants of the planner, 8,000 seeds each | The model finds three. The fourth ignores the highest commit index, and has a test of its own. |
+
+The model's merge is one atomic step, because the product has none yet. The model has no cross-shard writes.
+
 ## Cost
+
+In one run on a busy machine, the command took 1.1 s for 19 of 20 nearly empty nodes. Large nodes were not measured; each opens its files three times.
 
 Every shard stops for a recovery of one. Missing nodes must be emptied. A shard that has lost its majority blocks the recovery of all others, which earlier
 releases allowed. The plan could replace such voters with one more entry; that was not built. Nodes keep every plan, with one record for each shard.

@@ -75,7 +75,7 @@ func (store offlineStore) syncLog() error {
 		next()
 	}
 	if !isSynced && runner.failure == nil {
-		return fmt.Errorf("a write of the log waits for a retry, which follows the error %q", syscall.ENOSPC)
+		return fmt.Errorf("a write of the log waits for a retry, which follows the error: %w", syscall.ENOSPC)
 	}
 	return runner.failure
 }
