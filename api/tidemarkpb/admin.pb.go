@@ -1875,15 +1875,15 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"maxVersion\"a\n" +
 	"\fJoinResponse\x12\"\n" +
 	"\fregistration\x18\x01 \x01(\fR\fregistration\x12-\n" +
-	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\xab\x03\n" +
-	"\x05Admin\x12K\n" +
-	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12T\n" +
-	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +
-	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification0\x01\x12Y\n" +
+	"\x12replication_factor\x18\x02 \x01(\rR\x11replicationFactor2\xba\x03\n" +
+	"\x05Admin\x12P\n" +
+	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\"\x03\x90\x02\x01\x12Y\n" +
+	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\"\x03\x90\x02\x01\x12K\n" +
+	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification\"\x03\x90\x02\x010\x01\x12Y\n" +
 	"\x0eFinishRecovery\x12\".tidemark.v1.FinishRecoveryRequest\x1a#.tidemark.v1.FinishRecoveryResponse\x12\\\n" +
-	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\xb2\x02\n" +
-	"\tFormation\x12P\n" +
-	"\vGetFounders\x12\x1f.tidemark.v1.GetFoundersRequest\x1a .tidemark.v1.GetFoundersResponse\x12V\n" +
+	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\xb7\x02\n" +
+	"\tFormation\x12U\n" +
+	"\vGetFounders\x12\x1f.tidemark.v1.GetFoundersRequest\x1a .tidemark.v1.GetFoundersResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\rCreateCluster\x12!.tidemark.v1.CreateClusterRequest\x1a\".tidemark.v1.CreateClusterResponse\x12>\n" +
 	"\x05Probe\x12\x19.tidemark.v1.ProbeRequest\x1a\x1a.tidemark.v1.ProbeResponse\x12;\n" +
 	"\x04Join\x12\x18.tidemark.v1.JoinRequest\x1a\x19.tidemark.v1.JoinResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"

@@ -3,14 +3,15 @@ package tidemarkpb
 import (
 	"context"
 	"errors"
+	"reflect"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
-// FindFenceField returns the address of a request's fence, or nil if the request needs none. The spans are
-// those that GetFenceRequest needs.
+// FindFenceField returns the address of a request's fence, or nil if the request needs none. Every request with a
+// field named fence needs one. The spans are those that GetFenceRequest needs.
 func FindFenceField(message any) (field **Fence, sealSpans []*Span) {
 	switch request := message.(type) {
 	case *WriteRequest:
@@ -19,26 +20,8 @@ func FindFenceField(message any) (field **Fence, sealSpans []*Span) {
 		}
 	case *SealRequest:
 		return &request.Fence, []*Span{request.Span}
-	case *CreateHoldRequest:
-		return &request.Fence, nil
-	case *ReleaseHoldRequest:
-		return &request.Fence, nil
-	case *ChangePurgeSettingsRequest:
-		return &request.Fence, nil
-	case *CreateLoadJobRequest:
-		return &request.Fence, nil
-	case *EndLoadJobRequest:
-		return &request.Fence, nil
-	case *ChangeRoleRequest:
-		return &request.Fence, nil
-	case *SetNodeStateRequest:
-		return &request.Fence, nil
-	case *DrainNodeRequest:
-		return &request.Fence, nil
-	case *MoveReplicaRequest:
-		return &request.Fence, nil
-	case *TransferLeaderRequest:
-		return &request.Fence, nil
+	case interface{ GetFence() *Fence }:
+		return reflect.ValueOf(request).Elem().FieldByName("Fence").Addr().Interface().(**Fence), nil
 	}
 	return nil, nil
 }

@@ -995,13 +995,13 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x01\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_DESTROYED\x10\x032\xe9\x04\n" +
-	"\x05Fleet\x12J\n" +
-	"\tListNodes\x12\x1d.tidemark.v1.ListNodesRequest\x1a\x1e.tidemark.v1.ListNodesResponse\x12F\n" +
+	"\x14NODE_STATE_DESTROYED\x10\x032\xf3\x04\n" +
+	"\x05Fleet\x12O\n" +
+	"\tListNodes\x12\x1d.tidemark.v1.ListNodesRequest\x1a\x1e.tidemark.v1.ListNodesResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\tDrainNode\x12\x1d.tidemark.v1.DrainNodeRequest\x1a\x1a.tidemark.v1.FleetResponse\x12L\n" +
-	"\fSetNodeState\x12 .tidemark.v1.SetNodeStateRequest\x1a\x1a.tidemark.v1.FleetResponse\x12M\n" +
+	"\fSetNodeState\x12 .tidemark.v1.SetNodeStateRequest\x1a\x1a.tidemark.v1.FleetResponse\x12R\n" +
 	"\n" +
-	"ListShards\x12\x1e.tidemark.v1.ListShardsRequest\x1a\x1f.tidemark.v1.ListShardsResponse\x12H\n" +
+	"ListShards\x12\x1e.tidemark.v1.ListShardsRequest\x1a\x1f.tidemark.v1.ListShardsResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"SplitShard\x12\x1e.tidemark.v1.SplitShardRequest\x1a\x1a.tidemark.v1.FleetResponse\x12G\n" +
 	"\bPreSplit\x12\x1c.tidemark.v1.PreSplitRequest\x1a\x1d.tidemark.v1.PreSplitResponse\x12J\n" +

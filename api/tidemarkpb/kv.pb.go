@@ -3056,16 +3056,16 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +
 	"\x15REPLICA_ROLE_INCOMING\x10\x02\x12\x19\n" +
-	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xb9\x04\n" +
+	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xd7\x04\n" +
 	"\bKeyValue\x12>\n" +
-	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x128\n" +
-	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
-	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
-	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x12G\n" +
-	"\bGetUsage\x12\x1c.tidemark.v1.GetUsageRequest\x1a\x1d.tidemark.v1.GetUsageResponse\x12S\n" +
-	"\fGetTimestamp\x12 .tidemark.v1.GetTimestampRequest\x1a!.tidemark.v1.GetTimestampResponse\x12C\n" +
-	"\x06Stream\x12\x19.tidemark.v1.RequestBatch\x1a\x1a.tidemark.v1.ResponseBatch(\x010\x01\x12J\n" +
-	"\tGetRoutes\x12\x1d.tidemark.v1.GetRoutesRequest\x1a\x1e.tidemark.v1.GetRoutesResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12=\n" +
+	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\bGetUsage\x12\x1c.tidemark.v1.GetUsageRequest\x1a\x1d.tidemark.v1.GetUsageResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\fGetTimestamp\x12 .tidemark.v1.GetTimestampRequest\x1a!.tidemark.v1.GetTimestampResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\x06Stream\x12\x19.tidemark.v1.RequestBatch\x1a\x1a.tidemark.v1.ResponseBatch(\x010\x01\x12O\n" +
+	"\tGetRoutes\x12\x1d.tidemark.v1.GetRoutesRequest\x1a\x1e.tidemark.v1.GetRoutesResponse\"\x03\x90\x02\x01B,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_kv_proto_rawDescOnce sync.Once

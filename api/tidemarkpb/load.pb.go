@@ -670,12 +670,12 @@ const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\x16LOAD_RESULT_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13LOAD_RESULT_DELETED\x10\x03\x12\x16\n" +
 	"\x12LOAD_RESULT_PURGED\x10\x04\x12\x16\n" +
-	"\x12LOAD_RESULT_SEALED\x10\x052\x89\x03\n" +
+	"\x12LOAD_RESULT_SEALED\x10\x052\x8e\x03\n" +
 	"\x05Loads\x12?\n" +
 	"\bLoadRows\x12\x18.tidemark.v1.LoadRequest\x1a\x19.tidemark.v1.LoadResponse\x12\\\n" +
 	"\x0fMarkPurgeUndone\x12#.tidemark.v1.MarkPurgeUndoneRequest\x1a$.tidemark.v1.MarkPurgeUndoneResponse\x12H\n" +
-	"\rCreateLoadJob\x12!.tidemark.v1.CreateLoadJobRequest\x1a\x14.tidemark.v1.LoadJob\x12S\n" +
-	"\fListLoadJobs\x12 .tidemark.v1.ListLoadJobsRequest\x1a!.tidemark.v1.ListLoadJobsResponse\x12B\n" +
+	"\rCreateLoadJob\x12!.tidemark.v1.CreateLoadJobRequest\x1a\x14.tidemark.v1.LoadJob\x12X\n" +
+	"\fListLoadJobs\x12 .tidemark.v1.ListLoadJobsRequest\x1a!.tidemark.v1.ListLoadJobsResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\n" +
 	"EndLoadJob\x12\x1e.tidemark.v1.EndLoadJobRequest\x1a\x14.tidemark.v1.LoadJobB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 

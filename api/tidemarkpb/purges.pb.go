@@ -2001,26 +2001,26 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
 	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x06\x12!\n" +
 	"\x1dERASURE_DELAY_REASON_RECOVERY\x10\a\x12,\n" +
-	"(ERASURE_DELAY_REASON_UNFINISHED_RECOVERY\x10-2\xc1\a\n" +
-	"\x06Purges\x12<\n" +
-	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
+	"(ERASURE_DELAY_REASON_UNFINISHED_RECOVERY\x10-2\xe9\a\n" +
+	"\x06Purges\x12A\n" +
+	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"ListPurges\x12\x1e.tidemark.v1.ListPurgesRequest\x1a\x1f.tidemark.v1.ListPurgesResponse\x12M\n" +
+	"ListPurges\x12\x1e.tidemark.v1.ListPurgesRequest\x1a\x1f.tidemark.v1.ListPurgesResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"CheckPurge\x12\x1e.tidemark.v1.CheckPurgeRequest\x1a\x1f.tidemark.v1.CheckPurgeResponse\x12O\n" +
-	"\vGetSettings\x12$.tidemark.v1.GetPurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12U\n" +
+	"CheckPurge\x12\x1e.tidemark.v1.CheckPurgeRequest\x1a\x1f.tidemark.v1.CheckPurgeResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\vGetSettings\x12$.tidemark.v1.GetPurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\"\x03\x90\x02\x01\x12U\n" +
 	"\x0eChangeSettings\x12'.tidemark.v1.ChangePurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12?\n" +
 	"\n" +
-	"CreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n" +
-	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12A\n" +
-	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12S\n" +
-	"\fScanVersions\x12 .tidemark.v1.ScanVersionsRequest\x1a!.tidemark.v1.ScanVersionsResponse\x12A\n" +
+	"CreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12O\n" +
+	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\"\x03\x90\x02\x01\x12A\n" +
+	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12X\n" +
+	"\fScanVersions\x12 .tidemark.v1.ScanVersionsRequest\x1a!.tidemark.v1.ScanVersionsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\n" +
-	"CreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n" +
-	"\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12A\n" +
+	"CreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12O\n" +
+	"\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\n" +
-	"RemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12<\n" +
-	"\bGetFence\x12\x1c.tidemark.v1.GetFenceRequest\x1a\x12.tidemark.v1.FenceB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"RemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12A\n" +
+	"\bGetFence\x12\x1c.tidemark.v1.GetFenceRequest\x1a\x12.tidemark.v1.Fence\"\x03\x90\x02\x01B,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_purges_proto_rawDescOnce sync.Once

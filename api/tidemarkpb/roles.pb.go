@@ -409,12 +409,12 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x11\n" +
-	"\rACTION_DELETE\x10\x032\xd8\x01\n" +
-	"\x05Roles\x12A\n" +
-	"\tListRoles\x12\x1d.tidemark.v1.ListRolesRequest\x1a\x15.tidemark.v1.RoleList\x12C\n" +
+	"\rACTION_DELETE\x10\x032\xe2\x01\n" +
+	"\x05Roles\x12F\n" +
+	"\tListRoles\x12\x1d.tidemark.v1.ListRolesRequest\x1a\x15.tidemark.v1.RoleList\"\x03\x90\x02\x01\x12C\n" +
 	"\n" +
-	"ChangeRole\x12\x1e.tidemark.v1.ChangeRoleRequest\x1a\x15.tidemark.v1.RoleList\x12G\n" +
-	"\fWaitForRoles\x12 .tidemark.v1.WaitForRolesRequest\x1a\x15.tidemark.v1.RoleListB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"ChangeRole\x12\x1e.tidemark.v1.ChangeRoleRequest\x1a\x15.tidemark.v1.RoleList\x12L\n" +
+	"\fWaitForRoles\x12 .tidemark.v1.WaitForRolesRequest\x1a\x15.tidemark.v1.RoleList\"\x03\x90\x02\x01B,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_roles_proto_rawDescOnce sync.Once

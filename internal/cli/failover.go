@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,8 +26,6 @@ const probeInterval = time.Second
 
 // directoryProbeTimeout lets the probes pass two endpoints that are cut off.
 const directoryProbeTimeout = 4 * probeInterval
-
-var readOnlyMethod = regexp.MustCompile(`/(Get|List|Check)\w*$`)
 
 // failoverConnection sends each call to an endpoint that has just answered a probe. It repeats a
 // read-only call if that endpoint fails. Any other call is sent once. A change carries a fence, so that
@@ -177,7 +174,7 @@ func (connection *failoverConnection) sendWithFence(ctx context.Context, method 
 
 // isClusterChange reports whether method changes roles, nodes, shards or the cluster's version.
 func isClusterChange(method string) bool {
-	return strings.HasPrefix(method, "/"+pb.Fleet_ServiceDesc.ServiceName+"/") && !readOnlyMethod.MatchString(method) ||
+	return strings.HasPrefix(method, "/"+pb.Fleet_ServiceDesc.ServiceName+"/") && !pb.IsReadOnlyMethod(method) ||
 		method == pb.Roles_ChangeRole_FullMethodName || method == pb.Admin_FinalizeVersion_FullMethodName
 }
 
@@ -202,7 +199,7 @@ func (connection *failoverConnection) sendCall(ctx context.Context, method strin
 		if err != nil {
 			return err
 		}
-		if !readOnlyMethod.MatchString(method) {
+		if !pb.IsReadOnlyMethod(method) {
 			return endpoint.Invoke(ctx, method, request, response, options...)
 		}
 		attempt, cancel := context.WithCancelCause(ctx)

@@ -80,7 +80,7 @@ func TestChangeOfRolesNodesOrShardsThatMayHaveTakenEffectHasAnUnknownOutcome(t *
 		runner := commandRunner{t, []string{"--endpoints", startScriptedNode(t, func(method string) (proto.Message, error) {
 			if strings.Contains(method, "/List") {
 				return nil, status.Error(test.listCode, name)
-			} else if readOnlyMethod.MatchString(method) {
+			} else if pb.IsReadOnlyMethod(method) && method != pb.Roles_WaitForRoles_FullMethodName {
 				return nil, nil
 			}
 			return nil, status.Error(test.changeCode, name)

@@ -22,7 +22,7 @@ func TestChangeThatWasSentAndNotRefusedHasAnUnknownOutcome(t *testing.T) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			if method, _ := grpc.MethodFromServerStream(stream); readOnlyMethod.MatchString(method) {
+			if method, _ := grpc.MethodFromServerStream(stream); pb.IsReadOnlyMethod(method) {
 				return stream.SendMsg(&pb.Fence{}) // An empty answer to any read.
 			}
 			return status.Error(code, "injected")
