@@ -53,6 +53,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A span leaves its parent only once a quorum holds the child](pending-splits.md)
 - [Refuse at the component that would do the damage](failed-applies-and-delayed-moves.md)
 - [A recovery founds a successor](recovery-successors.md)
+- [Cancelling a recovery](recovery-cancellation.md)
 - [Formation with emptied or crashed founders](formation.md)
 - [The replication factor is fixed when a cluster is created](replication-factor.md)
 
