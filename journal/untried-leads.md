@@ -27,7 +27,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | `demo` failed once with `CUTOFF_TIMEOUT` as it killed a leader, on an overloaded machine. In 72 further runs there it passed, and that purge took as long as at `c2d327b`. | `cli/demo.go` |
 | After a slow rebuild and a change of leader, the new leader sends a second full snapshot. Seen in a simulated cluster. | `store/snapshot/sender.go` |
 | After a long stall of all disks, `node drain` said that a node can be stopped while it still led. Seen once. | `directory/drain.go` |
-| The skipped spans of a replica outgrow a log segment. | `store/skipped_splits.go` |
+| The skipped spans of a replica outgrow a log segment. | `store/skippedsplit` |
 | Nodes of 64 MiB with 100 shards lagged and refused puts for over a minute after their faults. Seen once, at a load average of 120. | `replica/lag.go` |
 | A receipt expires while a restored disk holds its rows. | `purge/retention.go` |
 | The Go client counts learners when it decides to refresh addresses. | `/client/probes.go` |

@@ -146,7 +146,7 @@ func Open(options Options) (*Directory, error) {
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.SetReplicaAdmission(directory.checkNewReplica)
 	options.Store.SetDescriptorLookup(func(shardID identity.ShardID) *pb.ShardDescriptor { return directory.catalog.getShard(shardID) })
-	options.Store.SetNodeLister(directory.listExpectedNodes)
+	options.Store.Timestamps.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{
 		OnRoute:          directory.observeLocalRoute,
 		OnLeaderState:    func(shardID identity.ShardID, _ *shard.State) { directory.startService(shardID) },

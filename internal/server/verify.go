@@ -122,7 +122,7 @@ func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span 
 	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp}
 	digests, err := callOnLoop(ctx, job.server, func(done func([]*pb.ReplicaDigest, *pb.Error)) {
 		voters := placement.GetVoters(route.Shard)
-		job.server.node.Store.CollectDigests(ctx, voters, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
+		job.server.node.Store.Verifier.CollectDigests(ctx, voters, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
 	})
 	if err != nil {
 		return err

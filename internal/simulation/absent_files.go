@@ -10,7 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 func (cluster *cluster) drawVolumes() []string {
@@ -39,7 +39,7 @@ func (machine *machine) checkStartWithoutVolumes(config node.Config) {
 	emptyVolumes(disk, machine.unmountedVolumes, "")
 	expectedNames := disk.ListFiles()
 	config.FS = disk
-	if _, err := node.Start(config); !errors.Is(err, store.ErrMissingVolume) || !slices.Equal(expectedNames, disk.ListFiles()) {
+	if _, err := node.Start(config); !errors.Is(err, volume.ErrMissingVolume) || !slices.Equal(expectedNames, disk.ListFiles()) {
 		machine.cluster.reportFailure("node %d took its unmounted volumes %v for empty ones: its start returned %v", machine.id, machine.unmountedVolumes, err)
 	}
 	machine.cluster.counts["starts refused for an unmounted volume"]++

@@ -30,7 +30,7 @@ func TestLatestScanHasNoPutThatWasSentAfterItsFirstPage(t *testing.T) {
 				}
 				scenario.servePut(gateway, firstKey)
 				ahead := hlc.FromTime(scenario.world.GetWallTime().Add(10 * maxClockOffset))
-				firstLeader.process.Post(func() { firstLeader.node.Store.ObserveIssuedTimestamp(ahead) })
+				firstLeader.process.Post(func() { firstLeader.node.Store.Timestamps.ObserveIssuedTimestamp(ahead) })
 				require.Nil(t, scenario.serveOnGateway(firstLeader, &pb.Request{Get: &pb.GetRequest{Key: makeKey(firstKey), ReadTimestamp: uint64(ahead)}}).Error)
 				scan := newFullScan(0)
 				scan.Scan.Limit, scan.Scan.Reverse = 1, isReverse

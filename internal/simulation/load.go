@@ -38,7 +38,7 @@ func (cluster *cluster) advanceShard(key []byte, timestamp hlc.Timestamp) {
 		store := machine.node.Store
 		machine.process.Post(func() {
 			if id, _ := store.FindShard(key); id != 0 {
-				store.ObserveIssuedTimestamp(timestamp)
+				store.Timestamps.ObserveIssuedTimestamp(timestamp)
 				store.Serve(&pb.Request{Direct: true, Get: &pb.GetRequest{Key: key, ReadTimestamp: uint64(timestamp)}}, func(*pb.Response) {})
 			}
 		})

@@ -19,7 +19,7 @@ import (
 // moveShardAhead gives key's shard a timestamp that leads the clocks, as wrong clocks would, and returns it.
 func (scenario *scenario) moveShardAhead(leader *machine, key int, lead time.Duration) hlc.Timestamp {
 	ahead := hlc.FromTime(scenario.world.GetWallTime().Add(lead))
-	leader.process.Post(func() { leader.node.Store.ObserveIssuedTimestamp(ahead) })
+	leader.process.Post(func() { leader.node.Store.Timestamps.ObserveIssuedTimestamp(ahead) })
 	read := &pb.Request{Get: &pb.GetRequest{Key: makeKey(key), ReadTimestamp: uint64(ahead)}}
 	require.Nil(scenario.t, scenario.serveOnGateway(leader, read).Error)
 	return ahead

@@ -157,7 +157,7 @@ func TestNodeThatMissedAMoveDoesNotRefuseAReturnedTimestamp(t *testing.T) {
 
 		// Only holders commit the timestamp. Of those, stale polls two, and both are unreachable.
 		holders := []*machine{voters[0], voters[3], sixth}
-		stale.node.Store.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
+		stale.node.Store.Timestamps.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
 		scenario.isolateMachines(holders...)
 		scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
 			return to != stale.id || channel != transport.ChannelReplica
@@ -165,7 +165,7 @@ func TestNodeThatMissedAMoveDoesNotRefuseAReturnedTimestamp(t *testing.T) {
 		scenario.runFor(2 * time.Second)
 		leader, ahead := scenario.listVoters()[0], hlc.FromTime(scenario.world.GetWallTime().Add(time.Minute))
 		require.True(scenario.t, slices.Contains(holders, leader))
-		leader.process.Post(func() { leader.node.Store.ObserveIssuedTimestamp(ahead) })
+		leader.process.Post(func() { leader.node.Store.Timestamps.ObserveIssuedTimestamp(ahead) })
 		get := &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(ahead)}}
 		require.Nil(scenario.t, scenario.sendOnce(leader, get).Error)
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, scenario.sendOnce(stale, get).Error.GetCode())

@@ -13,6 +13,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/store/verification"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 const (
@@ -70,10 +72,10 @@ func (store *Store) openAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Reco
 	hasUnownedTable := slices.ContainsFunc(recovered, func(found lsm.Recovered) bool {
 		return found.Err == nil && found.Tree.HasTableWithoutID()
 	})
-	_, err := getFileSize(options.FS, path)
+	_, err := volume.GetFileSize(options.FS, path)
 	switch {
 	case hasUnownedFiles || hasUnownedTable:
-		err = writeMarkerFiles(options.FS, []string{path})
+		err = volume.WriteMarkerFiles(options.FS, []string{path})
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	}
@@ -164,7 +166,7 @@ func (check *adoptionCheck) requestComparison(id identity.ShardID) {
 	attempt.isRunning = true
 	options.Liveness.Watch(leader)
 	request := &pb.ShardVerification{ShardId: uint64(id), Span: pb.NewSpan(route.Shard.GetKeySpan())}
-	comparisonMethod.Call(options.Endpoint, leader, request, comparisonTimeout, func(response *pb.ShardVerification, err error) {
+	verification.RequestComparison(options.Endpoint, leader, request, comparisonTimeout, func(response *pb.ShardVerification, err error) {
 		options.Liveness.Unwatch(leader)
 		if err == nil {
 			check.evaluateHashes(route.Shard, attempt, response.Replicas)

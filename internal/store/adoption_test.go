@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store/verification"
 )
 
 // stopAsEarlierRelease leaves the empty owner files of a release whose manifest and log name no owner. All test
@@ -19,7 +20,7 @@ func (cluster *testCluster) stopAsEarlierRelease() {
 	cluster.world.RunFor(time.Second)
 	for _, node := range cluster.nodes {
 		node.kill()
-		for _, path := range node.store.options.listOwnerPaths() {
+		for _, path := range node.store.options.getLayout().ListOwnerPaths() {
 			node.writeFile(cluster.t, path, nil)
 		}
 	}
@@ -107,14 +108,14 @@ func TestUpgradedShardWaitsForEveryVoter(t *testing.T) {
 
 func TestComparisonOfEqualReplicasEnds(t *testing.T) {
 	cluster := startTestClusterWithMemory(t, 5, 256<<20)
-	for index := range 2 * maxRunningComparisonCount {
+	for index := range 2 * verification.MaxRunningComparisonCount {
 		leader, key := cluster.waitForLeader(), []byte{byte('z' - index)}
 		cluster.runOperation(leader, func(done func(*pb.Error)) {
 			leader.store.Split(testShardID, [][]byte{key}, []identity.ShardID{identity.ShardID(10 + index)}, done)
 		})
 		cluster.world.RunFor(time.Second)
 	}
-	for index := range digestPageBytes>>19 + 2 {
+	for index := range verification.DigestPageBytes>>19 + 2 {
 		cluster.put(fmt.Sprint("large", index), strings.Repeat("v", 1<<19))
 	}
 	commit := cluster.put("key", "own")

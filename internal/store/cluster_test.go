@@ -108,7 +108,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	if err == nil {
 		opened.Subscribe(Observer{OnRoute: func(route *pb.Route) { routes.Update(route) }})
 		opened.SetGCPolicy(cluster.makeGCPolicy(opened.options.History, opened.options.ErasureDeadline))
-		opened.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
+		opened.Timestamps.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
 	}
 	node.process, node.liveness, node.store = process, monitor, opened
 	return err

@@ -7,7 +7,11 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/store/timestamplimit"
+	"github.com/wilvane/tidemark/internal/store/verification"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 // newStore creates the components that need no open file.
@@ -16,6 +20,7 @@ func newStore(options Options) *Store {
 	store := &Store{
 		options:    options,
 		shardsByID: make(map[identity.ShardID]*localShard),
+		volumes:    volume.NewFS(options.getLayout()),
 		disk:       &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}},
 		erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
 	}
@@ -44,6 +49,16 @@ func newStore(options Options) *Store {
 func (store *Store) attachStorage() {
 	options := &store.options
 	store.scheduler.AttachStorage(store.engine, store.log, store.host)
+	store.skippedSplits = skippedsplit.NewRegistry(options.NodeID, store.log)
+	store.Timestamps = &timestamplimit.Limiter{Options: timestamplimit.Options{
+		NodeID: options.NodeID, Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Host: store.host,
+		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes,
+		AppendReplicas: store.AppendReplicas, MakeVoterReport: store.makeVoterReport,
+	}}
+	store.Verifier = &verification.Verifier{Options: verification.Options{
+		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
+		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, Replicas: store, OnReadError: store.scrubber.ReportStorageError,
+	}}
 	store.receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,
 		Engine: store.engine, Installer: snapshotInstaller{store}, OnTransferStarted: store.sampleErasedThrough, OnFailure: store.fail,

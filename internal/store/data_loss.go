@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/storepb"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 // lossRecord remembers, across restarts, that the node has lost data that it acknowledged. The
@@ -227,11 +228,10 @@ func (store *Store) saveLossRecord() {
 // by snapshots, and the old tables stay until that is done.
 func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {
 	options := store.options
-	store.volumes = &volumeFS{FS: options.FS, ownerFileName: options.getOwnerFileName()}
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
 		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.disk.Policy},
-		Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
+		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
 		PaceFlush: store.scheduler.PaceFlush, PaceCompaction: store.scheduler.PaceCompaction,

@@ -59,9 +59,9 @@ func (cluster *testCluster) repeatOperations(node *testNode, minDuration, maxDur
 	random := rand.New(rand.NewPCG(uint64(node.id), 0))
 	var runOperation func()
 	runOperation = func() {
-		operation := node.store.volumes.operations.startOperation()
+		operation := node.store.volumes.StartOperation()
 		cluster.world.Schedule(minDuration+time.Duration(random.Int64N(int64(maxDuration-minDuration)+1)), func() {
-			operation.finishOperation()
+			operation.FinishOperation()
 			cluster.world.Schedule(time.Duration(random.Int64N(int64(maxGap)+1)), runOperation)
 		})
 	}

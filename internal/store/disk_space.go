@@ -9,15 +9,14 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
-
-const tableDirectoryName, logDirectoryName = "tables", "log"
 
 // MeasureDisk returns the usage of the node's volume that is closest to its reserve; the tables and the
 // log may be linked to volumes of their own. It blocks on I/O, and is safe for concurrent use.
 func (store *Store) MeasureDisk() (env.DiskUsage, error) {
 	var usages []env.DiskUsage
-	for _, name := range []string{".", tableDirectoryName, logDirectoryName} {
+	for _, name := range []string{".", volume.TableDirectoryName, volume.LogDirectoryName} {
 		usage, err := store.volumes.GetDiskUsage(filepath.Join(store.options.DataDirectory, name))
 		if err != nil {
 			return env.DiskUsage{}, err
@@ -71,4 +70,16 @@ func (store *Store) recordDiskUsage(usage env.DiskUsage) {
 			local.replica.QueryLeader()
 		}
 	}
+}
+
+// GetDiskFault returns why no quorum can rely on this node's disks, or nothing. Unlike a
+// liveness.Restriction it does not depend on the peers, whose disks may have the same fault.
+func (store *Store) GetDiskFault() string {
+	switch {
+	case store.host.RefusesWrites():
+		return "disk full"
+	case store.volumes.IsStalled(store.log.GetSyncDelay(), store.scheduler.GetPauseDuration(), store.disk.IsFull()):
+		return "disk stalled"
+	}
+	return ""
 }

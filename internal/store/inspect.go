@@ -6,7 +6,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
-// The simulation's invariants read the store through this file. Production calls none of it.
+// The simulation's invariants read the store through this file.
 
 // AppendReplicas appends the running replicas to replicas.
 func (store *Store) AppendReplicas(replicas []*replica.Replica) []*replica.Replica {

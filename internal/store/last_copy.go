@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 // A repair discards intact data that depends on a missing or corrupt file. That data may be the last copy.
@@ -28,7 +29,7 @@ func (options *Options) getAcceptancePath() string {
 }
 
 func (options *Options) isLossAccepted() (bool, error) {
-	_, err := getFileSize(options.FS, options.getAcceptancePath())
+	_, err := volume.GetFileSize(options.FS, options.getAcceptancePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 const testManifestPath, testAcceptancePath = "/data/tables/MANIFEST", "/data/accept-data-loss"
@@ -117,25 +118,25 @@ func TestScrubDoesNotCountALearnerAsAPeer(t *testing.T) {
 	require.Empty(t, node.store.scrubber.ListShards())
 }
 
-func (node *testNode) listVolume(volume string) []string {
-	return slices.DeleteFunc(node.fileSystem.ListFiles(), func(path string) bool { return !strings.HasPrefix(path, "/data/"+volume+"/") })
+func (node *testNode) listVolume(volumeName string) []string {
+	return slices.DeleteFunc(node.fileSystem.ListFiles(), func(path string) bool { return !strings.HasPrefix(path, "/data/"+volumeName+"/") })
 }
 
 func TestDetachedVolumeIsNeitherWrittenNorTakenForCorruption(t *testing.T) {
-	for _, volume := range []string{"tables", "log"} {
-		t.Run(volume, func(t *testing.T) {
+	for _, volumeName := range []string{"tables", "log"} {
+		t.Run(volumeName, func(t *testing.T) {
 			cluster := startTestCluster(t, 5)
 			cluster.fillShard()
 			node := cluster.listFollowers()[0]
 			var failure error
 			node.store.options.OnFailure = func(err error) { failure = err }
 			node.store.scrubber.SetPeriod(time.Second)
-			node.removeAndSave(t, node.listVolume(volume)...)
+			node.removeAndSave(t, node.listVolume(volumeName)...)
 			cluster.world.RunFor(5 * time.Second)
 			require.Zero(t, node.store.GetStats().CorruptReplicas)
 			cluster.fillShard()
-			require.ErrorIs(t, failure, ErrMissingVolume)
-			require.Empty(t, node.listVolume(volume))
+			require.ErrorIs(t, failure, volume.ErrMissingVolume)
+			require.Empty(t, node.listVolume(volumeName))
 		})
 	}
 }
@@ -146,9 +147,9 @@ func TestReplacedVolumeBesideOneOfTheFirstReleaseRequiresNoOwner(t *testing.T) {
 	node.kill()
 	options := node.store.options
 	options.IsInitialized = true
-	node.removeAndSave(t, append(node.listVolume("log"), options.listOwnerPaths()[0])...)
-	node.writeFile(t, options.listOwnerPaths()[1], nil)
-	ownership, _, _, err := options.checkStorageDirectories()
+	node.removeAndSave(t, append(node.listVolume("log"), options.getLayout().ListOwnerPaths()[0])...)
+	node.writeFile(t, options.getLayout().ListOwnerPaths()[1], nil)
+	ownership, _, _, err := options.getLayout().CheckStorageDirectories()
 	require.NoError(t, err)
 	require.False(t, ownership.IsRequired)
 }

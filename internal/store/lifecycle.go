@@ -40,7 +40,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 
 func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, campaignDelay time.Duration) {
 	started := local.replica
-	store.removeSkippedKeys(local)
+	store.skippedSplits.RemoveKeys(local.getTreeSpec())
 	started.Start(incarnation, campaignDelay)
 	listener{store}.OnRouteChanged(started)
 	if store.hasFailed { // A split or a snapshot was in flight at the failure.

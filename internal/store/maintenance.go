@@ -15,7 +15,7 @@ func (store *Store) runMaintenance() {
 		store.nextSweepTime = now + scheduler.SweepInterval - scheduler.MaintenanceInterval/2
 		store.sweepReplicas(now)
 	}
-	store.volumes.operations.advanceAge(store.scheduler.GetPauseDuration())
+	store.volumes.AdvanceAge(scheduler.MaintenanceInterval, store.scheduler.GetPauseDuration())
 	store.reclaimFiles()
 	store.saveLossRecord()
 	store.scheduler.EnforceBudgets()

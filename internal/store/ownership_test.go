@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 func readAllFiles(disk *memfs.FS) map[string]string {
@@ -47,7 +48,7 @@ func TestNodeWithAnUnmountedVolumeChangesNothing(t *testing.T) {
 			}
 			expected := readAllFiles(node.fileSystem)
 			err := cluster.tryStartNode(node)
-			require.ErrorIs(t, err, ErrMissingVolume)
+			require.ErrorIs(t, err, volume.ErrMissingVolume)
 			require.ErrorContains(t, err, "create the empty file "+prefixes[0]+"OWNER-cluster-0-node-1")
 			require.Equal(t, expected, readAllFiles(node.fileSystem))
 		})

@@ -32,7 +32,7 @@ func ApplyPlan(options Options) error {
 	if err != nil {
 		return fmt.Errorf("join the successor %d: %w", options.Plan.SuccessorId, err)
 	}
-	return options.replaceClusterMarkers()
+	return options.getLayout().ReplaceClusterMarkers()
 }
 
 type planApplier struct {

@@ -8,7 +8,7 @@ import (
 
 // DescribeFiles is DescribeLogs for a node that is not running.
 func DescribeFiles(options Options, report *recovery.Report) error {
-	if err := options.checkClusterMarkers(); err != nil {
+	if err := options.getLayout().CheckClusterMarkers(); err != nil {
 		return err
 	}
 	return runOffline(options, func(store offlineStore) error { return store.DescribeLogs(report) })

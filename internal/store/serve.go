@@ -68,9 +68,9 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	}
 	switch {
 	case failure != nil:
-	case !store.isTimestampAllowed(target, timestamp):
+	case !store.Timestamps.IsTimestampAllowed(target, timestamp):
 		store.serveAfterPoll(id, parameter, timestamp, request, guard, respond)
-	case request.Write != nil && !store.isAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
+	case request.Write != nil && !store.Timestamps.IsAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
 		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, guard, respond)
 	case request.Write != nil:
 		target.WriteGuarded(request.Write, guard, respond)
@@ -96,7 +96,7 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 // serveAfterPoll serves request once timestamp, the value of its parameter, is allowed.
 func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timestamp hlc.Timestamp, request *pb.Request, guard Guard,
 	respond Responder) {
-	store.awaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
+	store.Timestamps.AwaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
 		switch {
 		case failure != nil:
 			respond(&pb.Response{Error: failure})
@@ -169,8 +169,8 @@ func (store *Store) waitUntilReadable(id identity.ShardID, span *keyspan.Span, p
 		done(nil, failure)
 		return
 	}
-	if !store.isTimestampAllowed(target, readTimestamp) {
-		store.awaitTimestamp(id, parameter, readTimestamp, func(failure *pb.Error) {
+	if !store.Timestamps.IsTimestampAllowed(target, readTimestamp) {
+		store.Timestamps.AwaitTimestamp(id, parameter, readTimestamp, func(failure *pb.Error) {
 			if failure != nil {
 				done(nil, failure)
 			} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 func TestEquallySlowFlushesCauseNoSeriesOfTransfers(t *testing.T) {
@@ -46,7 +47,7 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 	paused := cluster.waitForLeader()
 	paused.process.SetStalled(env.TaskFlush, true)
 	cluster.fillShard()
-	cluster.world.RunFor(3 * maxBurstDelay)
+	cluster.world.RunFor(3 * volume.MaxBurstDelay)
 	require.Equal(t, "disk stalled", paused.store.GetDiskFault())
 
 	file, err := paused.store.volumes.Create("/data/tables/slow")
@@ -54,10 +55,10 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 	for offset := range int64(5) {
 		_, err = file.WriteAt([]byte{0}, offset)
 		require.NoError(t, err)
-		cluster.world.RunFor(maxBurstDelay)
+		cluster.world.RunFor(volume.MaxBurstDelay)
 		require.Empty(t, paused.store.GetDiskFault())
 	}
-	require.Greater(t, paused.store.scheduler.GetPauseDuration(), 5*maxBurstDelay)
+	require.Greater(t, paused.store.scheduler.GetPauseDuration(), 5*volume.MaxBurstDelay)
 }
 
 func TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag(t *testing.T) {

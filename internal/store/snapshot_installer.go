@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
@@ -58,7 +59,8 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:
 		role := incoming.State.Descriptor.FindReplica(store.options.NodeID).Role
-		if err := store.checkNewReplica(NewReplica{incoming.Spec.ShardID, role, store.isSkippedChild(incoming.Spec)}); err != nil {
+		isSkippedChild := store.skippedSplits.IsSkippedChild(incoming.Spec, store.loss.hasLoss)
+		if err := store.checkNewReplica(NewReplica{incoming.Spec.ShardID, role, isSkippedChild}); err != nil {
 			return snapshot.MakeRefusal("%v", err)
 		}
 	case local == nil:
@@ -170,9 +172,9 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 	}
 	store.stopReplica(local, func() {
 		if isNew {
-			store.reserveSkippedChild(incoming.Spec, install)
+			store.skippedSplits.ReserveSkippedChild(incoming.Spec, install)
 		} else {
-			store.recordSkippedSplit(previous, incoming.Spec.Span, install)
+			store.skippedSplits.RecordSkippedSplit(previous, incoming.Spec.Span, install)
 		}
 	})
 }
@@ -185,4 +187,16 @@ func (store snapshotInstaller) restoreShard(local *localShard) {
 	} else if local.corruption == nil {
 		store.releaseShard(local)
 	}
+}
+
+// openFirstRejoin returns the incarnation of a replica that a snapshot has created where the node had none. Its start uses up its keys.
+func (store snapshotInstaller) openFirstRejoin(local *localShard) rejoin.Machine {
+	if parent := store.skippedSplits.FindIntactParent(local.getTreeSpec()); parent != nil {
+		return local.replica.OpenSkippedChildRejoin(*parent, store.isChildCoveredByLoss(local))
+	}
+	return local.replica.OpenRejoin(true)
+}
+
+func makeGroupKey(spec lsm.TreeSpec) raftlog.GroupKey {
+	return raftlog.GroupKey{ShardID: spec.ShardID, ReplicaID: spec.ReplicaID}
 }

@@ -30,7 +30,11 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/store/timestamplimit"
+	"github.com/wilvane/tidemark/internal/store/verification"
+	"github.com/wilvane/tidemark/internal/store/volume"
 	"github.com/wilvane/tidemark/internal/transport"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -73,13 +77,24 @@ type Options struct {
 	HasPeers func() (bool, error)
 }
 
+func (options *Options) getLayout() volume.Layout {
+	return volume.Layout{
+		FS: options.FS, DataDirectory: options.DataDirectory, ClusterID: options.ClusterID, NodeID: options.NodeID,
+		Plan: options.Plan, IsInitialized: options.IsInitialized,
+	}
+}
+
 // Store is the set of replicas on one node.
 type Store struct {
+	// Other packages use these components directly.
+	Timestamps *timestamplimit.Limiter
+	Verifier   *verification.Verifier
+
 	// usageEstimateCount and versionScanCount are the numbers of those tasks on the executor.
 	usageEstimateCount, versionScanCount int
 
 	options   Options
-	volumes   *volumeFS
+	volumes   *volume.FS
 	log       *raftlog.Log
 	engine    *lsm.Engine
 	host      *replica.Host
@@ -97,10 +112,8 @@ type Store struct {
 	checkNewReplica       func(NewReplica) error
 	getRecordedDescriptor func(identity.ShardID) *pb.ShardDescriptor
 
-	observers []Observer
-	// skippedSplits are disjoint, and overlap no running replica.
-	skippedSplits []skippedSplit
-	timestamps    timestampState
+	observers     []Observer
+	skippedSplits *skippedsplit.Registry
 	// adoption is nil unless the replicas wait for a comparison with their peers.
 	adoption  *adoptionCheck
 	hasFailed bool
@@ -144,9 +157,13 @@ type localShard struct {
 	schedule scheduler.ShardState
 }
 
+func (local *localShard) getTreeSpec() lsm.TreeSpec {
+	return lsm.TreeSpec{ShardID: local.id, ReplicaID: local.replicaID, Span: local.span}
+}
+
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
 func Open(options Options) (*Store, error) {
-	if err := options.checkClusterMarkers(); err != nil {
+	if err := options.getLayout().CheckClusterMarkers(); err != nil {
 		return nil, err
 	}
 	store, err := openFiles(options)
@@ -155,9 +172,8 @@ func Open(options Options) (*Store, error) {
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
 	store.receiver.RegisterHandler(options.Endpoint)
-	digestMethod.Handle(options.Endpoint, store.handleDigest)
-	comparisonMethod.Handle(options.Endpoint, (&replicaComparer{store: store}).handleRequest)
-	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
+	store.Verifier.RegisterHandlers()
+	store.Timestamps.RegisterHandler()
 	options.Liveness.Subscribe(store.handlePeerEvent)
 	options.Loop.Post(store.startRecoveredReplicas)
 	return store, nil
@@ -166,7 +182,7 @@ func Open(options Options) (*Store, error) {
 // openFiles opens the tables, the log and the replicas, and starts nothing.
 func openFiles(options Options) (*Store, error) {
 	store := newStore(options)
-	ownership, unmarkedPaths, hasData, err := options.checkStorageDirectories()
+	ownership, unmarkedPaths, hasData, err := options.getLayout().CheckStorageDirectories()
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +194,7 @@ func openFiles(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.log, err = raftlog.Open(raftlog.Options{
-		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, logDirectoryName), Loop: options.Loop, Executor: options.Executor,
+		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
@@ -192,10 +208,10 @@ func openFiles(options Options) (*Store, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	// The manifest and the log now durably name their owner.
-	if err := writeMarkerFiles(options.FS, unmarkedPaths); err != nil {
+	if err := volume.WriteMarkerFiles(options.FS, unmarkedPaths); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	store.volumes.isOwnerRequired.Store(true)
+	store.volumes.RequireOwnerFiles()
 	store.pageCache = shard.NewPageCache(options.Budgets.PageCacheBytes)
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
@@ -225,7 +241,7 @@ func (store *Store) Close() error {
 // GetSyncDelay returns the age of the log write in progress, plus the time for those that wait. The tables may
 // be on another volume, so their delay counts too.
 func (store *Store) GetSyncDelay() time.Duration {
-	return max(store.log.EstimateBacklogDelay(), store.getTableDelay())
+	return max(store.log.EstimateBacklogDelay(), store.volumes.GetTableDelay())
 }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
@@ -269,7 +285,11 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
-	if err := store.loadSkippedSplits(); err != nil {
+	var dataSpecs []lsm.TreeSpec
+	for _, local := range store.dataShards {
+		dataSpecs = append(dataSpecs, local.getTreeSpec())
+	}
+	if err := store.skippedSplits.LoadSplits(dataSpecs); err != nil {
 		return err
 	}
 	store.log.FinishRecovery()

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/volume"
 )
 
 // Up to format version 5, a shard could gain voters. Copies of its disks from before that are a quorum of their own configuration.
@@ -46,7 +47,7 @@ type storedConfiguration struct {
 // ReadVoterCounts returns the number of voters in the last committed configuration of each replica in dataDirectory.
 // It modifies no file. It skips unreadable data, which Open reports or repairs.
 func ReadVoterCounts(fileSystem env.FS, dataDirectory string) map[identity.ShardID]int {
-	checkpoints, _ := manifest.ReadFile(fileSystem, filepath.Join(dataDirectory, tableDirectoryName, manifest.FileName))
+	checkpoints, _ := manifest.ReadFile(fileSystem, filepath.Join(dataDirectory, volume.TableDirectoryName, manifest.FileName))
 	memberships := map[raftlog.GroupKey]*storedMembership{}
 	for _, checkpoint := range checkpoints {
 		state, err := shard.ReadCheckpointState(checkpoint.Metadata)
@@ -55,7 +56,7 @@ func ReadVoterCounts(fileSystem env.FS, dataDirectory string) map[identity.Shard
 			memberships[key] = &storedMembership{[]storedConfiguration{{state.AppliedIndex, state.Descriptor.CountVoters()}}, state.AppliedIndex}
 		}
 	}
-	_, _ = raftlog.Scan(fileSystem, filepath.Join(dataDirectory, logDirectoryName), func(_ uint64, record *raftlog.Record) {
+	_, _ = raftlog.Scan(fileSystem, filepath.Join(dataDirectory, volume.LogDirectoryName), func(_ uint64, record *raftlog.Record) {
 		if membership := memberships[record.Key]; membership != nil {
 			membership.addRecord(record)
 		}

@@ -1,9 +1,10 @@
-package store
+package verification
 
 import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -12,17 +13,23 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// maxRunningComparisonCount keeps each page's wait for a worker far below the history.
-const maxRunningComparisonCount = 4
+// MaxRunningComparisonCount keeps each page's wait for a worker far below the history.
+const MaxRunningComparisonCount = 4
 
 // comparisonMethod asks a shard's leader for the hashes of its replicas' rows in a span. The response has the leader's,
 // and those of the other replicas that have answered. It has none after a failure.
 var comparisonMethod = rpc.NewMethod[pb.ShardVerification, pb.ShardVerification](73)
 
+// RequestComparison calls comparisonMethod on leader.
+func RequestComparison(endpoint *rpc.Endpoint, leader identity.NodeID, request *pb.ShardVerification, timeout time.Duration,
+	done func(*pb.ShardVerification, error)) {
+	comparisonMethod.Call(endpoint, leader, request, timeout, done)
+}
+
 // replicaComparer serves comparisonMethod. The requests of a shard's replicas share one comparison.
 type replicaComparer struct {
-	store *Store
-	// The first maxRunningComparisonCount of queue are running.
+	verifier *Verifier
+	// The first MaxRunningComparisonCount of queue are running.
 	queue []*replicaComparison
 }
 
@@ -45,15 +52,15 @@ func (comparer *replicaComparer) handleRequest(_ identity.NodeID, request *pb.Sh
 	}
 	comparison := &replicaComparison{shardID: shardID, span: span, remaining: span, responders: []func(*pb.ShardVerification){respond}}
 	comparer.queue = append(comparer.queue, comparison)
-	if len(comparer.queue) <= maxRunningComparisonCount {
+	if len(comparer.queue) <= MaxRunningComparisonCount {
 		comparer.readLocalPage(comparison)
 	}
 }
 
 // readLocalPage takes a new timestamp for each page, so that a comparison may take longer than the history.
 func (comparer *replicaComparer) readLocalPage(comparison *replicaComparison) {
-	store, self := comparer.store, comparer.store.options.NodeID
-	store.ReadState(comparison.shardID, &comparison.remaining, func(state *shard.State, failure *pb.Error) {
+	verifier, self := comparer.verifier, comparer.verifier.NodeID
+	verifier.Replicas.ReadState(comparison.shardID, &comparison.remaining, func(state *shard.State, failure *pb.Error) {
 		if failure != nil {
 			comparer.finishComparison(comparison, nil)
 			return
@@ -69,7 +76,7 @@ func (comparer *replicaComparer) readLocalPage(comparison *replicaComparison) {
 		page := &pb.ShardVerification{
 			ShardId: uint64(comparison.shardID), Span: pb.NewSpan(comparison.remaining), ReadTimestamp: uint64(state.HighestTimestamp),
 		}
-		store.handleDigest(self, page, func(local *pb.ReplicaDigest) {
+		verifier.handleDigest(self, page, func(local *pb.ReplicaDigest) {
 			if local.Error != nil {
 				comparer.finishComparison(comparison, nil)
 				return
@@ -85,7 +92,7 @@ func (comparer *replicaComparer) readFollowerPages(comparison *replicaComparison
 	if len(resumeKey) > 0 {
 		page.Span = pb.NewSpan(keyspan.Span{Start: comparison.remaining.Start, End: resumeKey})
 	}
-	comparer.store.CollectDigests(context.Background(), comparison.followers, page, func(digests []*pb.ReplicaDigest) {
+	comparer.verifier.CollectDigests(context.Background(), comparison.followers, page, func(digests []*pb.ReplicaDigest) {
 		comparison.followers, comparison.remaining.Start = nil, resumeKey
 		for _, digest := range digests {
 			if nodeID := identity.NodeID(digest.NodeId); digest.Error == nil {
@@ -96,7 +103,7 @@ func (comparer *replicaComparer) readFollowerPages(comparison *replicaComparison
 		if len(resumeKey) > 0 {
 			comparer.readLocalPage(comparison)
 		} else {
-			comparer.finishComparison(comparison, append(comparison.followers, comparer.store.options.NodeID))
+			comparer.finishComparison(comparison, append(comparison.followers, comparer.verifier.NodeID))
 		}
 	})
 }
@@ -109,8 +116,8 @@ func (comparer *replicaComparer) finishComparison(comparison *replicaComparison,
 		response.Replicas = append(response.Replicas, &pb.ReplicaDigest{NodeId: uint32(nodeID), Hash: hash})
 	}
 	comparer.queue = slices.DeleteFunc(comparer.queue, func(queued *replicaComparison) bool { return queued == comparison })
-	if len(comparer.queue) >= maxRunningComparisonCount {
-		comparer.readLocalPage(comparer.queue[maxRunningComparisonCount-1])
+	if len(comparer.queue) >= MaxRunningComparisonCount {
+		comparer.readLocalPage(comparer.queue[MaxRunningComparisonCount-1])
 	}
 	for _, respond := range comparison.responders {
 		respond(response)

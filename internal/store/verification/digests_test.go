@@ -1,4 +1,4 @@
-package store
+package verification
 
 import (
 	"context"

@@ -1,4 +1,5 @@
-package store
+// Package verification compares the rows of a shard's replicas by their digests.
+package verification
 
 import (
 	"context"
@@ -11,26 +12,56 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
-	// digestPageBytes bounds the work that one request causes, and so what continues after a call is cancelled.
-	digestPageBytes = 16 << 20
+	// DigestPageBytes bounds the work that one request causes, and so what continues after a call is cancelled.
+	DigestPageBytes = 16 << 20
 	// verifiedPageBytes bounds what one request reads of each table, deleted versions included.
-	verifiedPageBytes = 2 * digestPageBytes
+	verifiedPageBytes = 2 * DigestPageBytes
 	// digestTimeout covers the wait for a worker and the read of one page.
 	digestTimeout = 2 * time.Minute
 )
 
 var digestMethod = rpc.NewMethod[pb.ShardVerification, pb.ReplicaDigest](66)
 
+// Replicas is the part of verifier.Store that a Verifier uses.
+type Replicas interface {
+	ReadState(identity.ShardID, *keyspan.Span, func(*shard.State, *pb.Error))
+	WaitForTimestamp(identity.ShardID, keyspan.Span, hlc.Timestamp, func(*shard.Machine, *pb.Error))
+}
+
+// Options configures a Verifier.
+type Options struct {
+	NodeID                  identity.NodeID
+	Loop                    env.Loop
+	Executor                env.Executor
+	Endpoint                *rpc.Endpoint
+	Liveness                *liveness.Monitor
+	Routes, DirectoryRoutes *routing.Cache
+	Replicas                Replicas
+	// OnReadError reports a failed read of a machine's tables.
+	OnReadError func(*shard.Machine, error)
+}
+
+// Verifier requests and serves digests. It belongs to the node's event loop.
+type Verifier struct{ Options }
+
+// RegisterHandlers makes the verifier serve digests and comparisons.
+func (verifier *Verifier) RegisterHandlers() {
+	digestMethod.Handle(verifier.Endpoint, verifier.handleDigest)
+	comparisonMethod.Handle(verifier.Endpoint, (&replicaComparer{verifier: verifier}).handleRequest)
+}
+
 // CollectDigests asks each of nodes for the digest of request. done gets them in the same order.
-func (store *Store) CollectDigests(ctx context.Context, nodes []identity.NodeID, request *pb.ShardVerification,
+func (verifier *Verifier) CollectDigests(ctx context.Context, nodes []identity.NodeID, request *pb.ShardVerification,
 	done func([]*pb.ReplicaDigest)) {
-	options, routes := &store.options, store.options.Routes
+	options, routes := &verifier.Options, verifier.Routes
 	if identity.ShardID(request.ShardId) == identity.DirectoryShardID {
 		routes = options.DirectoryRoutes
 	}
@@ -87,7 +118,7 @@ func encodeDigest(digest shard.Digest, resumeKey []byte) *pb.ReplicaDigest {
 // verifyPage is ComputeDigestPage, which may read only the caches, and a check of the files of view that hold that page.
 func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readTimestamp hlc.Timestamp,
 	hasPeers bool) (digest shard.Digest, resumeKey []byte, err error) {
-	if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); err != nil {
+	if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, DigestPageBytes); err != nil {
 		return digest, nil, err
 	}
 	if resumeKey != nil {
@@ -96,7 +127,7 @@ func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readT
 	switch span.End, err = view.VerifyBlocks(span, verifiedPageBytes); {
 	case err != nil:
 	case span.End != nil: // The page has skipped many deleted versions.
-		if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); resumeKey == nil {
+		if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, DigestPageBytes); resumeKey == nil {
 			resumeKey = span.End
 		}
 		return digest, resumeKey, err
@@ -109,25 +140,25 @@ func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readT
 	return digest, resumeKey, err
 }
 
-func (store *Store) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
+func (verifier *Verifier) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
 	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
-	store.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
+	verifier.Replicas.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
 		if failure != nil {
 			respond(&pb.ReplicaDigest{Error: failure})
 			return
 		}
-		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(store.options.NodeID)
-		store.options.Executor.Submit(env.TaskInspect, func() {
+		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(verifier.NodeID)
+		verifier.Executor.Submit(env.TaskInspect, func() {
 			defer view.Release()
 			digest, resumeKey, err := verifyPage(machine, view, span, readTimestamp, hasPeers)
 			response := encodeDigest(digest, resumeKey)
 			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
 				response = &pb.ReplicaDigest{Error: failure}
 			} else if err != nil {
-				store.options.Loop.Post(func() { store.ReportStorageError(machine, err) })
+				verifier.Loop.Post(func() { verifier.OnReadError(machine, err) })
 				response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
 			}
-			store.options.Loop.Post(func() { respond(response) })
+			verifier.Loop.Post(func() { respond(response) })
 		})
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package volume
 
 import (
 	"errors"
@@ -10,9 +10,9 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-// volumeFS is the file system of the tables and the log. A volume that is detached from a running node leaves
+// FS is the file system of the tables and the log. A volume that is detached from a running node leaves
 // its bare mount point. No file may be created there, and none counts as missing or as removed.
-type volumeFS struct {
+type FS struct {
 	env.FS
 	ownerFileName string
 	// isOwnerRequired is set once the owner files exist.
@@ -21,14 +21,20 @@ type volumeFS struct {
 	operations operationTracker
 }
 
-func (system *volumeFS) trackFile(path string, file env.File) env.File {
-	if filepath.Base(filepath.Dir(path)) != tableDirectoryName {
+// NewFS wraps layout.FS.
+func NewFS(layout Layout) *FS { return &FS{FS: layout.FS, ownerFileName: layout.getOwnerFileName()} }
+
+// RequireOwnerFiles starts the checks for a detached volume. Call it once the owner files exist.
+func (system *FS) RequireOwnerFiles() { system.isOwnerRequired.Store(true) }
+
+func (system *FS) trackFile(path string, file env.File) env.File {
+	if filepath.Base(filepath.Dir(path)) != TableDirectoryName {
 		return file
 	}
-	return trackedFile{file, &system.operations}
+	return trackedFile{file, system}
 }
 
-func (system *volumeFS) checkOwnerFile(directory string) error {
+func (system *FS) checkOwnerFile(directory string) error {
 	if !system.isOwnerRequired.Load() {
 		return nil
 	}
@@ -42,7 +48,7 @@ func (system *volumeFS) checkOwnerFile(directory string) error {
 }
 
 // confirmAbsence returns err, unless that says that path does not exist and the volume is not known to be there.
-func (system *volumeFS) confirmAbsence(path string, err error) error {
+func (system *FS) confirmAbsence(path string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		if ownerErr := system.checkOwnerFile(filepath.Dir(path)); ownerErr != nil {
 			return ownerErr
@@ -51,8 +57,9 @@ func (system *volumeFS) confirmAbsence(path string, err error) error {
 	return err
 }
 
-func (system *volumeFS) Create(path string) (env.File, error) {
-	defer system.operations.startOperation().finishOperation()
+// Create implements env.FS.
+func (system *FS) Create(path string) (env.File, error) {
+	defer system.StartOperation().FinishOperation()
 	if err := system.checkOwnerFile(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -67,13 +74,15 @@ func (system *volumeFS) Create(path string) (env.File, error) {
 	return system.trackFile(path, file), nil
 }
 
-func (system *volumeFS) Rename(oldPath, newPath string) error {
-	defer system.operations.startOperation().finishOperation()
+// Rename implements env.FS.
+func (system *FS) Rename(oldPath, newPath string) error {
+	defer system.StartOperation().FinishOperation()
 	return system.confirmAbsence(oldPath, system.FS.Rename(oldPath, newPath))
 }
 
-func (system *volumeFS) Open(path string) (env.File, error) {
-	defer system.operations.startOperation().finishOperation()
+// Open implements env.FS.
+func (system *FS) Open(path string) (env.File, error) {
+	defer system.StartOperation().FinishOperation()
 	file, err := system.FS.Open(path)
 	if err != nil {
 		return nil, system.confirmAbsence(path, err)
@@ -81,21 +90,23 @@ func (system *volumeFS) Open(path string) (env.File, error) {
 	return system.trackFile(path, file), nil
 }
 
-func (system *volumeFS) Remove(path string) error {
-	defer system.operations.startOperation().finishOperation()
+// Remove implements env.FS.
+func (system *FS) Remove(path string) error {
+	defer system.StartOperation().FinishOperation()
 	return system.confirmAbsence(path, system.FS.Remove(path))
 }
 
 // SyncDirectory checks afterwards, because a sync of the mount point makes no name on the volume durable.
-func (system *volumeFS) SyncDirectory(directory string) error {
-	defer system.operations.startOperation().finishOperation()
+func (system *FS) SyncDirectory(directory string) error {
+	defer system.StartOperation().FinishOperation()
 	if err := system.FS.SyncDirectory(directory); err != nil {
 		return err
 	}
 	return system.checkOwnerFile(directory)
 }
 
-func (system *volumeFS) GetDiskUsage(directory string) (env.DiskUsage, error) {
-	defer system.operations.startOperation().finishOperation()
+// GetDiskUsage implements env.FS.
+func (system *FS) GetDiskUsage(directory string) (env.DiskUsage, error) {
+	defer system.StartOperation().FinishOperation()
 	return system.FS.GetDiskUsage(directory)
 }
