@@ -14,7 +14,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 |---|---|
 | With 10,001 shards on five nodes, all were unavailable 50 s after a restart. Seen at `128b67c`, on four busy cores, and for two minutes at `b80e273`, at a load average of 120. 2,000 shards restarted in 2 s. | `store/store.go` |
 | `TestDegradedNodesCostAlmostNothing`, with a link of 18 kB/s, had a write of 1.4 s against its limit of 1 s. Seen in 1 of 100 seeds, at an intermediate commit. | `simulation/latency_targets_test.go` |
-| A replica that is installing a snapshot while another shard's loss is recorded starts Unproven. | `store/data_loss.go` |
+| A replica that is installing a snapshot while another shard's loss is recorded starts Unproven. | `store/repair/data_loss.go` |
 | A learner is cancelled and restarted in a loop, if its shard's reported size is too low. | `placement/plan.go` |
 | `GetPurge` of an erased purge writes a row, so it fails while the directory takes no writes. | `purge/erasure_time.go` |
 | The addresses that restarted members have given never expire. | `server/member_addresses.go` |

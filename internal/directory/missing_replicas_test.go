@@ -44,7 +44,7 @@ func TestNodeThatLacksAReplicaIsNotReadyAndNoDrainCountsIt(t *testing.T) {
 	assert.ErrorContains(t, emptied.Directory.CheckReadiness(), "such as shard 2")
 	assert.Contains(t, drain().GetMessage(), "shard 2 has no quorum")
 	require.Len(t, emptied.Store.ListReplicas(), 1)
-	require.True(t, emptied.Store.HasLostShard(2))
+	require.True(t, emptied.Store.Repair.Loss.IsAffected(2))
 
 	cluster.waitUntilSettled()
 	require.NoError(t, emptied.Directory.CheckReadiness())

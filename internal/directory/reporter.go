@@ -55,7 +55,7 @@ func (reporter *reporter) runTick() {
 	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
 
-	for _, id := range reporter.options.Store.ListCorruptShards() { // They may know no peer that could remove them.
+	for _, id := range reporter.options.Store.Repair.ListCorruptShards() { // They may know no peer that could remove them.
 		if newest := reporter.catalog.getShard(id); newest != nil {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
@@ -204,7 +204,7 @@ func listPeers(replicas []store.ReplicaInfo, own identity.NodeID) []identity.Nod
 
 func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directorypb.NodeSummary {
 	options := &directory.options
-	stats, corruptIDs := options.Store.GetStats(), options.Store.ListCorruptShards()
+	stats, corruptIDs := options.Store.GetStats(), options.Store.Repair.ListCorruptShards()
 	summary := &directorypb.NodeSummary{
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
 		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,

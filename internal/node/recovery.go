@@ -30,7 +30,7 @@ func (node *Node) openStore(config Config) (err error) {
 	}
 	if state.FreezeToken == 0 {
 		node.Store, err = store.Open(options)
-		if err != nil || len(state.History) > 0 || !node.Store.HasLineage() {
+		if err != nil || len(state.History) > 0 || !node.Store.Repair.HasLineage() {
 			return err
 		}
 		state.FreezeToken = config.Random.Uint64() | 1
@@ -72,5 +72,5 @@ func (node *Node) GetRecoveryState() recovery.NodeState { return node.recovery }
 func (node *Node) MakeRecoveryReport() (*recovery.Report, error) {
 	report := node.beginReport(node.Directory.GetAddress(node.recovery.Owner.NodeID))
 	node.Directory.DescribeRecords(report)
-	return report, node.Store.DescribeLogs(report)
+	return report, node.Store.Repair.DescribeLogs(report)
 }

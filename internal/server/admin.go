@@ -208,7 +208,7 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	}
 	status.LeadRestriction = strings.Join(restrictions.ListNames(), ", ")
 	for _, descriptor := range server.node.Directory.ListMissingReplicas() {
-		if server.node.Store.HasLostShard(descriptor.GetShardID()) {
+		if server.node.Store.Repair.Loss.IsAffected(descriptor.GetShardID()) {
 			status.LostShardIds = append(status.LostShardIds, descriptor.Id)
 		}
 	}
@@ -216,7 +216,7 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		replica.PutRefusal = server.node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
-		replica.ClientRefusal = server.node.Store.GetClientRefusal(replica.Route.Shard.GetShardID())
+		replica.ClientRefusal = server.node.Store.Repair.GetClientRefusal(replica.Route.Shard.GetShardID())
 		replica.DiskFault = server.node.Store.GetDiskFault()
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes
@@ -234,7 +234,7 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	if server.authorizer != nil && !server.node.Access.IsConfirmed() {
 		status.IsReady = false
 	}
-	if server.node.Store.IsComparingAdoptedFiles() {
+	if server.node.Store.Repair.IsComparingAdoptedFiles() {
 		status.IsReady = false
 	}
 	if len(status.Replicas) > 0 && !server.clock.HasReference() {

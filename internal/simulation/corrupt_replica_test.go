@@ -23,7 +23,7 @@ func TestCorruptReplicaThatHasLeftItsShardIsRemoved(t *testing.T) {
 
 		replaceFile(removed.stopForDamage(), manifestPath, manifest)
 		require.True(scenario.t, scenario.runUntil(func() bool { return removed.node != nil }, time.Second))
-		require.Contains(scenario.t, removed.node.Store.ListCorruptShards(), firstShard)
+		require.Contains(scenario.t, removed.node.Store.Repair.ListCorruptShards(), firstShard)
 		require.True(scenario.t, scenario.waitUntil(func() bool { return !removed.node.Store.HasShardFiles(firstShard) }, 10*time.Second))
 	})
 }

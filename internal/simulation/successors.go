@@ -165,7 +165,7 @@ func (cluster *cluster) needsRecovery(survey *recovery.Survey) bool {
 			if info.IsLeader {
 				return false
 			}
-			if info.HasLostData || !isFound && machine.node.Store.HasLostShard(shard.descriptor.GetShardID()) {
+			if info.HasLostData || !isFound && machine.node.Store.Repair.Loss.IsAffected(shard.descriptor.GetShardID()) {
 				view.DataLossNodeIDs = append(view.DataLossNodeIDs, uint32(machine.id))
 			}
 		}

@@ -105,7 +105,7 @@ func TestSetAsideSegmentsAreRemovedAfterTheRepair(t *testing.T) {
 	node.kill()
 	cluster.startNodes()
 	cluster.requireValueOnReplica(node, "second", cluster.put("third", "value"), "acknowledged")
-	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !node.store.hasKeptFiles() })
+	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !node.store.Repair.HasKeptFiles() })
 	for _, path := range oldPaths {
 		require.NotContains(t, node.listFiles(".log"), path)
 	}
@@ -115,7 +115,7 @@ func TestSetAsideSegmentsAreRemovedAfterTheRepair(t *testing.T) {
 	cluster.startNode(node)
 	require.Zero(t, node.store.GetStats().CorruptReplicas)
 	require.True(t, node.store.log.GetStats().IsWitnessed)
-	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !node.store.hasKeptFiles() })
+	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !node.store.Repair.HasKeptFiles() })
 }
 
 // Every voter is needed, and the only undamaged holder does not know that the entry before the other two logs is committed.
@@ -173,18 +173,18 @@ func TestOrphanLogRecordsItsLossOnce(t *testing.T) {
 		return nil
 	}
 	cluster.put("a", "value")
-	cluster.waitUntil("the repair of the parent", 10*time.Second, func() bool { return node.store.loss.isComplete(testShardID) })
+	cluster.waitUntil("the repair of the parent", 10*time.Second, func() bool { return node.store.Repair.Loss.IsComplete(testShardID) })
 	cluster.world.RunFor(time.Second)
 	node.kill()
 	cluster.startNode(node)
 	require.NotNil(t, node.store.log.FindKeptGroup(key))
-	require.True(t, node.store.loss.isComplete(testShardID))
-	require.True(t, node.store.loss.isAffected(childID))
+	require.True(t, node.store.Repair.Loss.IsComplete(testShardID))
+	require.True(t, node.store.Repair.Loss.IsAffected(childID))
 
 	cluster.requireValueOnReplica(node, "z", cluster.put("y", "value"), "value")
 	cluster.world.RunFor(time.Second)
 	require.Nil(t, node.store.log.FindKeptGroup(key))
-	require.Empty(t, node.store.orphanLogKeys)
+	require.Empty(t, node.store.Repair.ListOrphanLogKeys())
 }
 
 func TestSecondCorruptManifestKeepsTheFirst(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/verification"
 )
 
@@ -102,7 +103,7 @@ func TestUpgradedShardWaitsForEveryVoter(t *testing.T) {
 	cluster.world.RunFor(5 * time.Second)
 	cluster.requireRefusals(cluster.waitForLeader(), commit, "has not yet compared shard 2 with every voter")
 	cluster.startNode(cluster.nodes[4])
-	cluster.world.RunFor(maxComparisonDelay)
+	cluster.world.RunFor(repair.MaxComparisonDelay)
 	require.Equal(t, "own", cluster.get("key"))
 }
 
@@ -121,7 +122,7 @@ func TestComparisonOfEqualReplicasEnds(t *testing.T) {
 	commit := cluster.put("key", "own")
 	cluster.stopAsEarlierRelease()
 	cluster.startNodes()
-	hasMarker := func(node *testNode) bool { return len(node.listFiles(adoptionFileName)) > 0 }
+	hasMarker := func(node *testNode) bool { return len(node.listFiles(repair.AdoptionFileName)) > 0 }
 	require.True(t, hasMarker(cluster.nodes[0]))
 	cluster.waitUntil("the end of the comparison", 5*time.Second, func() bool { return !slices.ContainsFunc(cluster.nodes, hasMarker) })
 	for _, node := range cluster.nodes {
@@ -129,5 +130,5 @@ func TestComparisonOfEqualReplicasEnds(t *testing.T) {
 	}
 	cluster.nodes[0].kill()
 	cluster.startNode(cluster.nodes[0])
-	require.Nil(t, cluster.nodes[0].store.adoption)
+	require.Nil(t, cluster.nodes[0].store.Repair.Adoption)
 }

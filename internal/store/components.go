@@ -1,11 +1,9 @@
 package store
 
 import (
-	"iter"
-
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
@@ -24,11 +22,18 @@ func newStore(options Options) *Store {
 		disk:       &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}},
 		erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
 	}
+	store.Repair = &repair.Manager{Options: repair.Options{
+		NodeID: options.NodeID, DataDirectory: options.DataDirectory, FS: options.FS, Loop: options.Loop, Executor: options.Executor,
+		Clock: options.Clock, Endpoint: options.Endpoint, Liveness: options.Liveness, Logger: options.Logger,
+		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, HasPeers: options.HasPeers, OnFailure: store.fail,
+		Replicas: replicaSet{store}, Disk: store.disk, GetHistory: store.erasure.GetHistory,
+		OnStartLoss: func() { store.stats.CorruptReplicas++ },
+	}}
 	store.sender = snapshot.NewSender(snapshot.SenderOptions{
 		BytesPerSecond: budgets.SnapshotBytesPerSecond, TransferCount: budgets.SnapshotCount,
 		Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
 		Random: options.Random, Logger: options.Logger, HasShard: store.HasShardFiles, OnReadError: store.handleReadError,
-		PermitsSnapshot: func(id identity.ShardID) bool { return store.adoption.permitsSnapshot(store.shardsByID[id]) },
+		PermitsSnapshot: func(id identity.ShardID) bool { return store.Repair.Adoption.PermitsSnapshot(id) },
 	})
 	store.scrubber = &scheduler.Scrubber{ScrubOptions: scheduler.ScrubOptions{
 		NodeID: options.NodeID, Period: budgets.ScrubPeriod, Replicas: replicaSet{store},
@@ -63,50 +68,4 @@ func (store *Store) attachStorage() {
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,
 		Engine: store.engine, Installer: snapshotInstaller{store}, OnTransferStarted: store.sampleErasedThrough, OnFailure: store.fail,
 	})
-}
-
-// replicaSet is the view of the replicas that the components get.
-type replicaSet struct{ store *Store }
-
-func (local *localShard) getScheduledShard() scheduler.Shard {
-	return scheduler.Shard{ID: local.id, Span: local.span, Replica: local.replica, ShardState: &local.schedule}
-}
-
-func (set replicaSet) ListRunningShards() iter.Seq[scheduler.Shard] {
-	return func(yield func(scheduler.Shard) bool) {
-		for local := range set.store.listReplicas() {
-			if !yield(local.getScheduledShard()) {
-				return
-			}
-		}
-	}
-}
-
-func (set replicaSet) FindRunningReplica(id identity.ShardID) *replica.Replica {
-	if local := set.store.shardsByID[id]; local != nil {
-		return local.replica
-	}
-	return nil
-}
-
-func (set replicaSet) GetShardCount() int { return len(set.store.shardsByID) }
-
-func (set replicaSet) DescribeLogOwner(id identity.ShardID) scheduler.LogOwner {
-	store := set.store
-	owner := scheduler.LogOwner{
-		HasSnapshotOffer: store.loss.offeredShards[id], AwaitsRejoin: store.loss.isAffected(id) && !store.isAdmitted(id),
-	}
-	if local := store.shardsByID[id]; local != nil {
-		owner.HasShard, owner.Replica = true, local.replica
-		if local.keptLog != nil && !local.isBusy {
-			owner.KeptLog, owner.KeptCheckpoint = local.keptLog.Group, local.keptLog.checkpoint
-		}
-	}
-	return owner
-}
-
-func (set replicaSet) HasKeptFiles() bool { return set.store.hasKeptFiles() }
-
-func (set replicaSet) HandleStorageError(failed *replica.Replica, err error) {
-	set.store.handleStorageError(failed, err)
 }

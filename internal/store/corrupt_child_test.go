@@ -34,7 +34,7 @@ func TestLossOfAChildLetsItsParentRecover(t *testing.T) {
 			}
 			cluster.world.RunFor(5 * time.Second)
 			for _, node := range damaged {
-				require.Contains(t, node.store.ListCorruptShards(), childID, "its tables may return")
+				require.Contains(t, node.store.Repair.ListCorruptShards(), childID, "its tables may return")
 			}
 			cluster.startNode(late)
 			cluster.recoverShard()

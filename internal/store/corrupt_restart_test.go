@@ -43,7 +43,7 @@ func startClusterWithLargeTable(t *testing.T) *testCluster {
 func (cluster *testCluster) scrubUntilCorrupt(node *testNode) {
 	cluster.waitUntil("the detection", time.Minute, func() bool {
 		node.store.scrubber.SetPeriod(node.store.scrubber.Period)
-		return len(node.store.ListCorruptShards()) > 0 && !node.store.shardsByID[testShardID].isBusy
+		return len(node.store.Repair.ListCorruptShards()) > 0 && !node.store.shardsByID[testShardID].isBusy
 	})
 }
 
@@ -59,7 +59,7 @@ func TestRestartDoesNotCancelTheRebuildOfACorruptReplica(t *testing.T) {
 			for range 2 {
 				damaged.cutPower()
 				cluster.startNode(damaged)
-				require.Equal(t, []identity.ShardID{testShardID}, damaged.store.ListCorruptShards())
+				require.Equal(t, []identity.ShardID{testShardID}, damaged.store.Repair.ListCorruptShards())
 				require.Positive(t, damaged.store.GetStats().CorruptReplicas)
 				cluster.world.RunFor(time.Second)
 			}
@@ -71,7 +71,7 @@ func TestRestartDoesNotCancelTheRebuildOfACorruptReplica(t *testing.T) {
 			cluster.startNode(damaged)
 			require.Zero(t, damaged.store.GetStats().CorruptReplicas)
 			require.NotContains(t, damaged.listTables(), path)
-			require.Empty(t, damaged.store.loss.suspectTables)
+			require.Empty(t, damaged.store.Repair.Loss.ListSuspectTables())
 		})
 	}
 }

@@ -217,7 +217,7 @@ func TestSnapshotThatFindsDiskFullLosesNothing(t *testing.T) {
 // giveLossRecord makes node one that has lost data and has been repaired. From then on it cannot save
 // its loss record, as if every power loss came just before that.
 func (cluster *testCluster) giveLossRecord(node *testNode) {
-	node.process.Post(func() { node.store.recordShardLoss(identity.DirectoryShardID, func() {}) })
+	node.process.Post(func() { node.store.Repair.RecordShardLoss(identity.DirectoryShardID, func() {}) })
 	cluster.world.RunFor(time.Second)
 	node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
 		if operation == memfs.OperationWrite && strings.Contains(path, "data-loss") {
@@ -274,8 +274,8 @@ func TestLossOfAChildOutlastsTheSpanOfItsParent(t *testing.T) {
 	cluster.world.RunFor(time.Second)
 	node.cutPower()
 	cluster.startNode(node)
-	require.True(t, node.store.loss.isAffected(childID))
-	require.False(t, node.store.loss.isAffected(testShardID))
+	require.True(t, node.store.Repair.Loss.IsAffected(childID))
+	require.False(t, node.store.Repair.Loss.IsAffected(testShardID))
 }
 
 func TestEarlierLossDoesNotAffectAVoterThatMovedIn(t *testing.T) {
@@ -298,5 +298,5 @@ func TestEarlierLossDoesNotAffectAVoterThatMovedIn(t *testing.T) {
 	cluster.waitUntil("the promotion", 5*time.Second, isVoter)
 	target.cutPower()
 	cluster.startNode(target)
-	require.False(t, target.store.loss.isAffected(testShardID))
+	require.False(t, target.store.Repair.Loss.IsAffected(testShardID))
 }

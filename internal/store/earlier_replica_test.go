@@ -57,7 +57,7 @@ func TestManifestWithAnEarlierReplicaRecordsALossAndKeepsTheLog(t *testing.T) {
 			for range startCount {
 				cluster.startNode(damaged)
 				cluster.world.RunFor(10 * time.Second)
-				assert.True(t, damaged.store.loss.isAffected(testShardID), "no loss is recorded")
+				assert.True(t, damaged.store.Repair.Loss.IsAffected(testShardID), "no loss is recorded")
 				damaged.kill()
 			}
 			undoRestore()
@@ -89,6 +89,6 @@ func TestManifestWithAnEarlierReplicaIsRepaired(t *testing.T) {
 	cluster.startNodes()
 	cluster.requireValueOnReplica(damaged, "first", cluster.put("later", "value"), "acknowledged")
 	cluster.waitUntil("the repair", 10*time.Second, func() bool {
-		return damaged.isVerified() && !damaged.store.loss.isAffected(testShardID) && len(damaged.store.orphanLogKeys) == 0
+		return damaged.isVerified() && !damaged.store.Repair.Loss.IsAffected(testShardID) && len(damaged.store.Repair.ListOrphanLogKeys()) == 0
 	})
 }

@@ -64,6 +64,6 @@ func TestKeptFilesStayForAnotherShardWhenASnapshotDoesNotFit(t *testing.T) {
 
 	cluster.world.SetFilter(nil)
 	cluster.put("a", "value")
-	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !damaged.store.hasKeptFiles() })
+	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !damaged.store.Repair.HasKeptFiles() })
 	cluster.waitUntil("a snapshot", 10*time.Second, func() bool { return damaged.store.GetStats().InstalledSnapshots > 0 })
 }

@@ -162,13 +162,13 @@ func TestWitnessRevealsTheReturnOfAReplacedLog(t *testing.T) {
 	restoreFiles := node.removeAndSave(t, node.listFiles(".log")...)
 	cluster.startNode(node)
 	cluster.requireValueOnReplica(node, "second", cluster.put("second", "value"), "value")
-	cluster.waitUntil("the repair", 10*time.Second, func() bool { return node.store.loss.isComplete(testShardID) })
+	cluster.waitUntil("the repair", 10*time.Second, func() bool { return node.store.Repair.Loss.IsComplete(testShardID) })
 	cluster.world.RunFor(time.Second)
 	node.kill()
 	removeFiles(".log")(node)
 	restoreFiles()
 	cluster.startNode(node)
-	require.True(t, node.store.loss.isAffected(testShardID))
+	require.True(t, node.store.Repair.Loss.IsAffected(testShardID))
 }
 
 func TestTableThatCannotBeOpenedDoesNotStopTheNode(t *testing.T) {

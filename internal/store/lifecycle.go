@@ -14,6 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/offline"
+	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 )
 
@@ -26,7 +28,7 @@ const (
 func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	store.pageCache.AddMachine(machine)
 	machine.SetActiveClientLimit(store.options.Budgets.ActiveClientCount)
-	store.commitPlannedEntries(machine)
+	offline.CommitPlannedEntries(store.options.Plan, store.log, store.Repair.GetGroupKey(machine), machine.GetState())
 	opened, err := replica.Open(store.host, machine)
 	if err != nil {
 		return nil, err
@@ -73,7 +75,7 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 
 // isChildCoveredByLoss reports whether child may have existed before, as when the manifest has lost its split.
 func (store *Store) isChildCoveredByLoss(child *localShard) bool {
-	return !store.loss.isComplete(child.id) || child.replica.GetLogGroup().WasRemoved()
+	return !store.Repair.Loss.IsComplete(child.id) || child.replica.GetLogGroup().WasRemoved()
 }
 
 // stopReplica closes the shard's replica, if it has one, and then calls done. The shard stays
@@ -105,7 +107,9 @@ func (store *Store) removeShard(local *localShard) {
 
 // eraseShard finishes removeShard. removed is the stopped replica, or nil.
 func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
-	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error {
+		return store.engine.RemoveShard(local.id)
+	}, func(err error) {
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
 			store.options.Loop.Schedule(scheduler.SweepInterval, func() { store.eraseShard(local, removed) })
@@ -124,20 +128,15 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 // ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && repair.ProvesRemoval(descriptor, local.replicaID) {
 		store.removeDepartedShard(local, descriptor)
 	}
-}
-
-// provesRemoval reports whether descriptor, which may be nil, is from after the replica left its shard.
-func provesRemoval(descriptor *pb.ShardDescriptor, id identity.ReplicaID) bool {
-	return id.GetSequence() < descriptor.GetNextReplicaSequence() && descriptor.FindReplica(id.GetNode()).GetReplicaID() != id
 }
 
 // isRemoved reports whether a replica of this node is known to have left its shard. The manifest's record
 // alone is not enough: a rebuilt or restored manifest lacks it, and catching up does not bring it back.
 func (store *Store) isRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
-	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && provesRemoval(store.getRecordedDescriptor(shardID), id)
+	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && repair.ProvesRemoval(store.getRecordedDescriptor(shardID), id)
 }
 
 // handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
@@ -156,7 +155,7 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	store.stopUntilSnapshot(failed, err)
 	// No snapshot can replace the tables of the only voter, so a restart must still offer their readable rows.
 	if failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
-		store.recordCorruption(failed.GetShardID())
+		store.Repair.RecordCorruption(failed.GetShardID())
 	}
 }
 
@@ -164,8 +163,8 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.stoppedDescriptor, local.peers = cause, failed.GetState().Descriptor, failed.GetState().Descriptor.Replicas
-	local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
-	store.stopReplica(local, func() { store.recordShardLoss(local.id, func() { local.isBusy = false }) })
+	local.keptLog = &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState()}
+	store.stopReplica(local, func() { store.Repair.RecordShardLoss(local.id, func() { local.isBusy = false }) })
 }
 
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle

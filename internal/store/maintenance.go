@@ -17,7 +17,7 @@ func (store *Store) runMaintenance() {
 	}
 	store.volumes.AdvanceAge(scheduler.MaintenanceInterval, store.scheduler.GetPauseDuration())
 	store.reclaimFiles()
-	store.saveLossRecord()
+	store.Repair.SaveLossRecord()
 	store.scheduler.EnforceBudgets()
 }
 
@@ -25,10 +25,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	store.sampleErasedThrough()
 	store.scheduler.SweepReplicas(now)
 	store.requestRepairs()
-	store.removeOrphanLogs()
-	if store.hasKeptFiles() && (store.hasEveryReplica() || store.disk.IsFull() && store.isEveryReplicaAdmitted()) {
-		store.removeKeptFiles()
-	}
+	store.Repair.RemoveReplacedFiles()
 	store.sender.StartTransfers()
 }
 

@@ -49,9 +49,6 @@ func (store *Store) LacksReplica(shardID identity.ShardID, id identity.ReplicaID
 	return !isRunning && !store.isRemoved(shardID, id)
 }
 
-// HasLostShard reports whether the node has recorded a loss of data that may include the shard.
-func (store *Store) HasLostShard(id identity.ShardID) bool { return store.loss.isAffected(id) }
-
 // SnapshotWrite identifies the write of one chunk of an incoming snapshot.
 type SnapshotWrite struct{ transferID, sequence uint64 }
 

@@ -121,7 +121,7 @@ func (store listener) OnStorageError(failed *replica.Replica, err error) {
 }
 
 func (store listener) HasLostData(local *replica.Replica) bool {
-	return store.loss.isAffected(local.GetShardID())
+	return store.Repair.Loss.IsAffected(local.GetShardID())
 }
 
 func (store listener) IsRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
@@ -129,9 +129,9 @@ func (store listener) IsRemoved(shardID identity.ShardID, id identity.ReplicaID)
 }
 
 func (store listener) OnDataLoss(local *replica.Replica) {
-	store.recordShardLoss(local.GetShardID(), func() {})
+	store.Repair.RecordShardLoss(local.GetShardID(), func() {})
 }
 
 func (store listener) OnVerified(verified *replica.Replica) {
-	store.recordCompleteShard(verified.GetState().Descriptor)
+	store.Repair.RecordCompleteShard(verified.GetState().Descriptor)
 }

@@ -109,7 +109,7 @@ func TestLaterLossKeepsTheLossOfAnUnreplayedChild(t *testing.T) {
 	cluster.killAfterLogSync(damaged)
 	cluster.restoreManifest(damaged, copies[damaged])
 	cluster.startNode(damaged)
-	damaged.store.markShardLoss(identity.DirectoryShardID)
+	damaged.store.Repair.MarkShardLoss(identity.DirectoryShardID)
 
 	var child ReplicaInfo
 	cluster.waitUntil("the replayed split", 5*time.Second, func() (isFound bool) {

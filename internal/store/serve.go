@@ -27,7 +27,7 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)})
 		return
 	}
-	if failure := store.adoption.checkShard(local); failure != nil {
+	if failure := store.Repair.Adoption.CheckShard(local.id); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -20,16 +21,16 @@ type snapshotInstaller struct{ *Store }
 
 func (store snapshotInstaller) ReclaimSpace(incoming *snapshot.Incoming) {
 	store.discardCorruptTables(incoming.Spec.ShardID)
-	store.removeKeptFilesForSnapshot()
+	store.Repair.RemoveKeptFilesForSnapshot()
 }
 
 // CheckSnapshot returns a reply if the snapshot must not be installed.
 func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *storepb.SnapshotReply {
 	store.ObserveDescriptor(incoming.State.Descriptor)
-	incoming.IsFromLeader = incoming.IsFromLeader && !store.findKeptLog(incoming).hasEntryAfterTerm(incoming.SenderTerm)
+	incoming.IsFromLeader = incoming.IsFromLeader && !store.findKeptLog(incoming).HasEntryAfterTerm(incoming.SenderTerm)
 	local := store.shardsByID[incoming.Spec.ShardID]
 	if incoming.IsFromLeader && (local == nil || local.replica == nil || local.replica.GetStatus().Term <= incoming.SenderTerm) {
-		store.loss.offeredShards[incoming.Spec.ShardID] = true
+		store.Repair.Loss.RecordSnapshotOffer(incoming.Spec.ShardID)
 	}
 	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
 	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
@@ -37,7 +38,7 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		local.replica.GetStatus().CommitIndex >= incoming.State.AppliedIndex {
 		return &storepb.SnapshotReply{IsComplete: true}
 	}
-	if reply := store.findKeptLog(incoming).checkSnapshot(incoming); reply != nil {
+	if reply := store.findKeptLog(incoming).CheckSnapshot(incoming); reply != nil {
 		return reply
 	}
 	// The other replica has yet to apply a split, or to learn of its removal.
@@ -54,12 +55,12 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the replica has been removed from its shard")
 	case store.disk.IsFull() && local == nil:
 		if incoming.IsFromLeader {
-			store.removeKeptFilesForSnapshot()
+			store.Repair.RemoveKeptFilesForSnapshot()
 		}
 		return snapshot.MakeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:
 		role := incoming.State.Descriptor.FindReplica(store.options.NodeID).Role
-		isSkippedChild := store.skippedSplits.IsSkippedChild(incoming.Spec, store.loss.hasLoss)
+		isSkippedChild := store.skippedSplits.IsSkippedChild(incoming.Spec, store.Repair.Loss.HasLoss())
 		if err := store.checkNewReplica(NewReplica{incoming.Spec.ShardID, role, isSkippedChild}); err != nil {
 			return snapshot.MakeRefusal("%v", err)
 		}
@@ -86,7 +87,9 @@ func (store snapshotInstaller) discardCorruptTables(id identity.ShardID) {
 			discardableIDs = append(discardableIDs, other.id)
 		}
 	}
-	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error { return store.engine.DiscardTables(id, discardableIDs) }, func(err error) {
+	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error {
+		return store.engine.DiscardTables(id, discardableIDs)
+	}, func(err error) {
 		if local.isBusy = false; err != nil {
 			store.options.Logger.Error("cannot remove the tables of a corrupt replica", "shard", id, "error", err)
 		}
@@ -101,7 +104,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 		respond(reply)
 		return
 	}
-	if kept := store.findKeptLog(incoming); kept.isReplacedBy(incoming) {
+	if kept := store.findKeptLog(incoming); kept.IsReplacedBy(incoming) {
 		store.removeKeptLog(kept, func() { store.InstallSnapshot(incoming, respond) })
 		return
 	}
@@ -183,7 +186,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 // continues from its own checkpoint and log, as after a restart.
 func (store snapshotInstaller) restoreShard(local *localShard) {
 	if local.replica != nil {
-		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), childCampaignDelay)
+		store.startReplica(local, local.replica.OpenRejoin(!store.Repair.Loss.IsComplete(local.id)), childCampaignDelay)
 	} else if local.corruption == nil {
 		store.releaseShard(local)
 	}
@@ -199,4 +202,30 @@ func (store snapshotInstaller) openFirstRejoin(local *localShard) rejoin.Machine
 
 func makeGroupKey(spec lsm.TreeSpec) raftlog.GroupKey {
 	return raftlog.GroupKey{ShardID: spec.ShardID, ReplicaID: spec.ReplicaID}
+}
+
+// findKeptLog returns the kept log of the replica that snapshot is for, or nil.
+func (store snapshotInstaller) findKeptLog(incoming *snapshot.Incoming) *repair.KeptLog {
+	if local := store.shardsByID[incoming.Spec.ShardID]; local != nil {
+		return local.keptLog
+	}
+	if group := store.log.FindKeptGroup(makeGroupKey(incoming.Spec)); group != nil {
+		return &repair.KeptLog{Group: group}
+	}
+	return nil
+}
+
+// removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that it replaces.
+func (store snapshotInstaller) removeKeptLog(kept *repair.KeptLog, done func()) {
+	kept.Remove()
+	local := store.shardsByID[kept.GetKey().ShardID]
+	if local == nil {
+		store.log.Sync(done)
+		return
+	}
+	local.keptLog, local.isBusy = nil, true
+	store.log.Sync(func() {
+		local.isBusy = false
+		done()
+	})
 }

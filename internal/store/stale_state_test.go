@@ -40,7 +40,7 @@ func TestCorruptReplicaLearnsOfItsRemoval(t *testing.T) {
 		leader.store.AddReplica(testShardID, info.Descriptor.Generation, cluster.nodes[5].id, info.Descriptor.FindReplica(corrupt.id).GetReplicaID(), done)
 	})
 	cluster.world.RunFor(2 * time.Second)
-	require.Len(t, corrupt.store.ListCorruptShards(), 1)
+	require.Len(t, corrupt.store.Repair.ListCorruptShards(), 1)
 	cluster.world.SetFilter(nil)
 	cluster.waitUntil("the removal", 2*time.Second, func() bool { return len(corrupt.store.shardsByID) == 0 })
 }

@@ -67,16 +67,6 @@ func (store *Store) GetPutRefusal(id identity.ShardID) string {
 	return ""
 }
 
-// ListCorruptShards returns the shards whose local replica waits to be rebuilt from its peers.
-func (store *Store) ListCorruptShards() (ids []identity.ShardID) {
-	for local := range store.listShards() {
-		if local.corruption != nil {
-			ids = append(ids, local.id)
-		}
-	}
-	return ids
-}
-
 // GetStats returns the current statistics.
 func (store *Store) GetStats() Stats {
 	stats := store.stats

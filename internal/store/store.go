@@ -29,6 +29,7 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
@@ -87,6 +88,7 @@ func (options *Options) getLayout() volume.Layout {
 // Store is the set of replicas on one node.
 type Store struct {
 	// Other packages use these components directly.
+	Repair     *repair.Manager
 	Timestamps *timestamplimit.Limiter
 	Verifier   *verification.Verifier
 
@@ -104,9 +106,6 @@ type Store struct {
 	shardsByID map[identity.ShardID]*localShard
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
-	loss       lossRecord
-	// orphanLogKeys name the logs that Open kept although the manifest lacked their shards.
-	orphanLogKeys []raftlog.GroupKey
 
 	// checkNewReplica and getRecordedDescriptor may be nil.
 	checkNewReplica       func(NewReplica) error
@@ -114,9 +113,7 @@ type Store struct {
 
 	observers     []Observer
 	skippedSplits *skippedsplit.Registry
-	// adoption is nil unless the replicas wait for a comparison with their peers.
-	adoption  *adoptionCheck
-	hasFailed bool
+	hasFailed     bool
 
 	disk      *diskspace.Tracker
 	erasure   *scheduler.ErasureSchedule
@@ -125,8 +122,8 @@ type Store struct {
 	sender    *snapshot.Sender
 	receiver  *snapshot.Receiver
 
-	nextSweepTime                     time.Duration
-	isReclaiming, isRemovingKeptFiles bool
+	nextSweepTime time.Duration
+	isReclaiming  bool
 	// lowestWatermarks are the lowest since TakeWatermarks last ran.
 	lowestWatermarks watermark.Map
 }
@@ -143,7 +140,7 @@ type localShard struct {
 	// stoppedDescriptor is the last one of a replica that waits for a snapshot. It is nil if its checkpoint is unreadable.
 	stoppedDescriptor *pb.ShardDescriptor
 	// keptLog is nil unless the shard is corrupt.
-	keptLog *keptLog
+	keptLog *repair.KeptLog
 	// mayDiscardTables is set once a leader's snapshot for the corrupt replica has found the disk full.
 	mayDiscardTables bool
 	// peers are the replicas that a corrupt one knew of when it stopped.
@@ -186,25 +183,20 @@ func openFiles(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := store.loss.loadFile(options.FS, options.DataDirectory); err != nil {
-		return nil, err
-	}
 	recovered, err := store.openEngine(ownership)
 	if err != nil {
 		return nil, err
 	}
-	store.log, err = raftlog.Open(raftlog.Options{
+	store.log, err = store.Repair.OpenLog(raftlog.Options{
 		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
-		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
-		IsRestorable:       func(key raftlog.GroupKey) bool { return store.loss.isAffected(key.ShardID) },
-		GetCheckpointIndex: makeCheckpointLookup(recovered),
-	})
+		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0,
+	}, recovered)
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
 	}
-	if err := store.openAdoptionCheck(options.IsInitialized && hasData && !ownership.IsRequired, recovered); err != nil {
+	if err := store.Repair.OpenAdoptionCheck(options.IsInitialized && hasData && !ownership.IsRequired, recovered); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	// The manifest and the log now durably name their owner.
@@ -223,11 +215,7 @@ func openFiles(options Options) (*Store, error) {
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	store.clearSuspectTables()
-	if store.loss.hasLoss { // An absent table may return. If the manifest does not name it, only the clock gives a higher number.
-		store.engine.SkipTableNumbers(uint64(max(options.Loop.GetWallTime().UnixMilli(), 0)))
-	}
-	if err := options.removeAcceptanceFile(); err != nil {
+	if err := store.Repair.FinishOpen(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
@@ -258,13 +246,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		}
 		machines = append(machines, machine)
 	}
-	unusable := store.listUnusableLogs(machines)
-	if len(unusable) > 0 {
-		if err := store.options.checkDiscard(store.describeUnusableLog(unusable[0].GetKey())); err != nil {
-			return err
-		}
-	}
-	machines, err := store.keepUnusableLogs(unusable, recovered, machines)
+	machines, unusable, err := store.Repair.SelectUsableMachines(recovered, machines)
 	if err != nil {
 		return err
 	}
@@ -277,7 +259,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
-	if err := store.reserveUnloggedChildren(machines); err != nil {
+	if err := store.Repair.ReserveUnloggedChildren(machines); err != nil {
 		return err
 	}
 	for _, machine := range machines {
@@ -293,22 +275,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		return err
 	}
 	store.log.FinishRecovery()
-	if err := store.recordOrphanLogs(unusable); err != nil {
-		return err
-	}
-	for local := range store.listShards() {
-		if local.replica == nil {
-			store.markShardLoss(local.id)
-		} else if local.replica.GetLogGroup().HasLostEntries() {
-			store.options.Logger.Error("the log lacks the entries after the replica's checkpoint", "shard", local.id)
-			store.stats.CorruptReplicas++
-			store.markShardLoss(local.id)
-		}
-	}
-	if store.loss.isChanged {
-		return store.loss.file.WriteMessage(store.loss.takeContents())
-	}
-	return nil
+	return store.Repair.RecordStartLosses(unusable)
 }
 
 // reserveCorruptShard makes a shard of the manifest wait for a snapshot.
@@ -325,12 +292,12 @@ func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
 func (store *Store) startRecoveredReplicas() {
 	store.host.RaiseFloor(hlc.Timestamp(store.options.Plan.GetStartTimestamp()))
 	for local := range store.listReplicas() {
-		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), 0)
+		store.startReplica(local, local.replica.OpenRejoin(!store.Repair.Loss.IsComplete(local.id)), 0)
 		if store.options.Plan.IsDiscarded(local.id, local.span.Start) {
 			store.removeShard(local)
 		}
 	}
-	store.adoption.pollShards()
+	store.Repair.Adoption.PollShards()
 	store.runMaintenance()
 }
 
@@ -396,7 +363,7 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 	if local == nil {
 		local = &localShard{id: id}
 		store.shardsByID[id] = local
-		store.loss.inheritCompleteness(id, span)
+		store.Repair.Loss.InheritCompleteness(id, span)
 		if id != identity.DirectoryShardID {
 			store.dataShards = slices.Insert(slices.Clip(store.dataShards), store.searchShards(span.Start), local)
 		}
@@ -411,6 +378,20 @@ func (store *Store) releaseShard(local *localShard) {
 	}
 	delete(store.shardsByID, local.id)
 	store.sender.RemoveShard(local.id)
-	store.loss.removeShard(local.id)
+	store.Repair.Loss.RemoveShard(local.id)
 	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
+}
+
+func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {
+	options := store.options
+	engineOptions := lsm.Options{
+		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
+		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.disk.Policy},
+		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
+		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
+		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
+		PaceFlush: store.scheduler.PaceFlush, PaceCompaction: store.scheduler.PaceCompaction,
+	}
+	store.engine, recovered, err = store.Repair.OpenEngine(engineOptions)
+	return recovered, err
 }

@@ -35,7 +35,7 @@ func TestCorruptLogIsRepairedWithoutSpaceForACopy(t *testing.T) {
 	node.corruptLastSegment(t)
 	cluster.startNode(node)
 	cluster.waitUntil("the repair", time.Minute, node.isVerified)
-	cluster.waitUntil("the removal", time.Minute, func() bool { return !node.store.hasKeptFiles() })
+	cluster.waitUntil("the removal", time.Minute, func() bool { return !node.store.Repair.HasKeptFiles() })
 	node.kill()
 	cluster.startNode(node)
 	require.Zero(t, node.store.GetStats().CorruptReplicas)

@@ -60,7 +60,7 @@ func inspectVersions[Result any](store *Store, id identity.ShardID, span keyspan
 ) {
 	store.WaitForTimestamp(id, span, timestamp, func(machine *shard.Machine, failure *pb.Error) {
 		if failure == nil {
-			failure = store.adoption.checkShard(store.shardsByID[id])
+			failure = store.Repair.Adoption.CheckShard(id)
 		}
 		if failure == nil {
 			failure = admit()

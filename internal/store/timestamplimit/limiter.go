@@ -110,6 +110,7 @@ func (limiter *Limiter) getHighestIssued() hlc.Timestamp {
 	return max(limiter.highestIssued, limiter.Host.GetFloor())
 }
 
+// IsTimestampAllowed reports whether a read or a cutoff on target may use timestamp without a poll.
 func (limiter *Limiter) IsTimestampAllowed(target *replica.Replica, timestamp hlc.Timestamp) bool {
 	return timestamp <= target.GetHighestLogTimestamp() || timestamp <= limiter.getTimestampLimit()
 }

@@ -97,6 +97,7 @@ func (layout Layout) CheckStorageDirectories() (ownership identity.Ownership, un
 	return ownership, unmarkedPaths, hasOwnedData || hasUnownedData, nil
 }
 
+// GetFileSize returns the size in bytes of the file at path.
 func GetFileSize(fileSystem env.FS, path string) (int64, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {

@@ -1,4 +1,4 @@
-package store
+package repair
 
 import (
 	"fmt"
@@ -8,23 +8,23 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// reserveUnloggedChildren adds the reservations that releases before format version 3 did not write. It runs before machines are opened.
+// ReserveUnloggedChildren adds the reservations that releases before format version 3 did not write. It runs before machines are opened.
 //
 // A child without a log group has neither voted nor acknowledged, if its intact parent created it. A snapshot can also have created it,
 // on an old disk that has forgotten its votes. But no snapshot skips a split that is both pending and in the receiver's log.
 // The parent's stored record precedes the split, because the log would have the child's group before a later one.
-func (store *Store) reserveUnloggedChildren(machines []*shard.Machine) error {
+func (manager *Manager) ReserveUnloggedChildren(machines []*shard.Machine) error {
 	groups, isUnchanged := map[raftlog.GroupKey]*raftlog.Group{}, map[raftlog.GroupKey]bool{}
-	for _, group := range store.log.ListUnopenedGroups() {
+	for _, group := range manager.log.ListUnopenedGroups() {
 		groups[group.GetKey()] = group
 	}
 	for _, machine := range machines {
-		isUnchanged[store.getGroupKey(machine)] = machine.GetState().AppliedIndex == shard.InitialIndex
+		isUnchanged[manager.GetGroupKey(machine)] = machine.GetState().AppliedIndex == shard.InitialIndex
 	}
 	for _, parent := range machines {
-		key := store.getGroupKey(parent)
+		key := manager.GetGroupKey(parent)
 		group := groups[key]
-		if group == nil || !group.GetHardState().IsVerified || !store.loss.isComplete(key.ShardID) {
+		if group == nil || !group.GetHardState().IsVerified || !manager.Loss.IsComplete(key.ShardID) {
 			continue
 		}
 		childIDs, err := listLoggedChildren(group, parent.GetState())
@@ -33,7 +33,7 @@ func (store *Store) reserveUnloggedChildren(machines []*shard.Machine) error {
 		}
 		for _, id := range childIDs {
 			if child := (raftlog.GroupKey{ShardID: identity.ShardID(id), ReplicaID: key.ReplicaID}); isUnchanged[child] {
-				store.log.ReserveGroup(child, group.GetHardState().RejoinTimestamp)
+				manager.log.ReserveGroup(child, group.GetHardState().RejoinTimestamp)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package repair
 
 import (
 	"bytes"
@@ -18,20 +18,20 @@ import (
 )
 
 const (
-	// adoptionFileName exists in the data directory while an adoptionCheck is unfinished.
-	adoptionFileName = "adopted-files"
+	// AdoptionFileName exists in the data directory while an AdoptionCheck is unfinished.
+	AdoptionFileName = "adopted-files"
 
 	adoptionPollInterval = 50 * time.Millisecond
-	// The delay between the comparisons of a shard doubles up to maxComparisonDelay.
-	maxComparisonDelay = 10 * time.Second
+	// MaxComparisonDelay bounds the delay between the comparisons of a shard, which doubles each time.
+	MaxComparisonDelay = 10 * time.Second
 	// comparisonTimeout covers the leader's queue. A later request joins the same comparison.
 	comparisonTimeout = 30 * time.Second
 )
 
-// adoptionCheck keeps clients from the replicas of a node that has adopted files without an owner, until their rows are
+// AdoptionCheck keeps clients from the replicas of a node that has adopted files without an owner, until their rows are
 // known to equal those of their peers. Nothing in such a file shows its cluster. See journal/bug-known-foreign-file.md.
-type adoptionCheck struct {
-	store *Store
+type AdoptionCheck struct {
+	manager *Manager
 	// A replica serves clients once every voter has matched it: a voter with a foreign log may have replicated the end of that
 	// to all others. It sends snapshots once a majority has, because the remaining voters may need one to answer.
 	matchedByAll, matchedByMajority shardSet
@@ -52,11 +52,11 @@ func (set *shardSet) addShard(descriptor *pb.ShardDescriptor) {
 	}
 }
 
-func (set *shardSet) containsShard(local *localShard) bool {
-	if local.id == identity.DirectoryShardID {
+func (set *shardSet) containsShard(local *Shard) bool {
+	if local.ID == identity.DirectoryShardID {
 		return set.hasDirectory
 	}
-	return slices.ContainsFunc(set.spans, func(span keyspan.Span) bool { return span.ContainsSpan(local.span) })
+	return slices.ContainsFunc(set.spans, func(span keyspan.Span) bool { return span.ContainsSpan(local.Span) })
 }
 
 type comparisonAttempt struct {
@@ -66,9 +66,9 @@ type comparisonAttempt struct {
 	conflict *pb.Error
 }
 
-// openAdoptionCheck starts or resumes the check. It runs before the owner files are written.
-func (store *Store) openAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Recovered) error {
-	options, path := &store.options, filepath.Join(store.options.DataDirectory, adoptionFileName)
+// OpenAdoptionCheck starts or resumes the check. It runs before the owner files are written.
+func (manager *Manager) OpenAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Recovered) error {
+	options, path := &manager.Options, filepath.Join(manager.DataDirectory, AdoptionFileName)
 	hasUnownedTable := slices.ContainsFunc(recovered, func(found lsm.Recovered) bool {
 		return found.Err == nil && found.Tree.HasTableWithoutID()
 	})
@@ -82,71 +82,75 @@ func (store *Store) openAdoptionCheck(hasUnownedFiles bool, recovered []lsm.Reco
 	if err != nil {
 		return err
 	}
-	store.adoption = &adoptionCheck{store: store, attempts: map[identity.ShardID]*comparisonAttempt{}}
+	manager.Adoption = &AdoptionCheck{manager: manager, attempts: map[identity.ShardID]*comparisonAttempt{}}
 	options.Logger.Info("the node has adopted files of an earlier release, and compares its replicas with their peers before it serves them")
 	return nil
 }
 
-// checkShard returns an error unless clients may use local, which may be nil. A nil check permits all.
-func (check *adoptionCheck) checkShard(local *localShard) *pb.Error {
+// CheckShard returns an error unless clients may use shard id. A nil check permits all.
+func (check *AdoptionCheck) CheckShard(id identity.ShardID) *pb.Error {
 	if check == nil {
 		return nil
 	}
-	for _, required := range []*localShard{check.store.shardsByID[identity.DirectoryShardID], local} {
+	for _, required := range []*Shard{check.manager.Replicas.FindShard(identity.DirectoryShardID), check.manager.Replicas.FindShard(id)} {
 		if required == nil || check.isMatched(required) {
 			continue
 		}
-		if attempt := check.attempts[required.id]; attempt != nil && attempt.conflict != nil {
+		if attempt := check.attempts[required.ID]; attempt != nil && attempt.conflict != nil {
 			return pb.NewError(attempt.conflict.Code, "%s", attempt.conflict.Message)
 		}
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet compared shard %d with every voter after the upgrade",
-			check.store.options.NodeID, required.id)
+			check.manager.NodeID, required.ID)
 	}
 	return nil
 }
 
 // isMatched is also true for the only voter of a shard, which has nothing to compare with.
-func (check *adoptionCheck) isMatched(local *localShard) bool {
+func (check *AdoptionCheck) isMatched(local *Shard) bool {
 	return check.matchedByAll.containsShard(local) ||
-		local.replica != nil && !local.replica.GetState().Descriptor.HasOtherVoter(check.store.options.NodeID)
+		local.Replica != nil && !local.Replica.GetState().Descriptor.HasOtherVoter(check.manager.NodeID)
 }
 
-// permitsSnapshot reports whether local, which may be nil, may replace the replica of a peer. A nil check permits all.
-func (check *adoptionCheck) permitsSnapshot(local *localShard) bool {
-	return check == nil || local != nil && (check.isMatched(local) || check.matchedByMajority.containsShard(local))
+// PermitsSnapshot reports whether the replica of shard id may replace the replica of a peer. A nil check permits all.
+func (check *AdoptionCheck) PermitsSnapshot(id identity.ShardID) bool {
+	if check == nil {
+		return true
+	}
+	local := check.manager.Replicas.FindShard(id)
+	return local != nil && (check.isMatched(local) || check.matchedByMajority.containsShard(local))
 }
 
 // IsComparingAdoptedFiles reports whether the node refuses clients until it has compared its replicas with their peers.
-func (store *Store) IsComparingAdoptedFiles() bool { return store.adoption != nil }
+func (manager *Manager) IsComparingAdoptedFiles() bool { return manager.Adoption != nil }
 
 // GetClientRefusal returns why the local replica of a data shard refuses clients, or an empty string.
-func (store *Store) GetClientRefusal(id identity.ShardID) string {
+func (manager *Manager) GetClientRefusal(id identity.ShardID) string {
 	if id == identity.DirectoryShardID {
 		return ""
 	}
-	return store.adoption.checkShard(store.shardsByID[id]).GetMessage()
+	return manager.Adoption.CheckShard(id).GetMessage()
 }
 
-// pollShards requests the comparisons that are due, and repeats until every replica has passed. A nil check does nothing.
-func (check *adoptionCheck) pollShards() {
+// PollShards requests the comparisons that are due, and repeats until every replica has passed. A nil check does nothing.
+func (check *AdoptionCheck) PollShards() {
 	if check == nil {
 		return
 	}
-	options, isComplete := &check.store.options, true
-	for local := range check.store.listShards() {
+	options, IsComplete := &check.manager.Options, true
+	for local := range check.manager.Replicas.ListShards() {
 		if !check.isMatched(local) {
-			isComplete = false
-			check.requestComparison(local.id)
+			IsComplete = false
+			check.requestComparison(local.ID)
 		}
 	}
-	if !isComplete {
-		options.Loop.Schedule(adoptionPollInterval, check.pollShards)
+	if !IsComplete {
+		options.Loop.Schedule(adoptionPollInterval, check.PollShards)
 		return
 	}
-	check.store.adoption = nil
+	check.manager.Adoption = nil
 	options.Logger.Info("the comparison of the adopted files is complete")
 	options.Executor.Submit(env.TaskBackground, func() {
-		path := filepath.Join(options.DataDirectory, adoptionFileName)
+		path := filepath.Join(options.DataDirectory, AdoptionFileName)
 		err := errors.Join(options.FS.Remove(path), options.FS.SyncDirectory(options.DataDirectory))
 		if err != nil {
 			options.Logger.Warn("the next start may repeat the comparison of the adopted files", "error", err)
@@ -154,11 +158,15 @@ func (check *adoptionCheck) pollShards() {
 	})
 }
 
-func (check *adoptionCheck) requestComparison(id identity.ShardID) {
+func (check *AdoptionCheck) requestComparison(id identity.ShardID) {
 	if check.attempts[id] == nil {
 		check.attempts[id] = &comparisonAttempt{delay: adoptionPollInterval / 2}
 	}
-	options, attempt, route := &check.store.options, check.attempts[id], check.store.GetRoute(id)
+	running := check.manager.Replicas.FindRunningReplica(id)
+	if running == nil {
+		return
+	}
+	options, attempt, route := &check.manager.Options, check.attempts[id], running.GetRoute()
 	leader := identity.NodeID(route.GetLeaderNodeId())
 	if leader == 0 || attempt.isRunning || options.Loop.GetMonotonicTime() < attempt.nextTime {
 		return
@@ -171,14 +179,14 @@ func (check *adoptionCheck) requestComparison(id identity.ShardID) {
 		if err == nil {
 			check.evaluateHashes(route.Shard, attempt, response.Replicas)
 		}
-		attempt.isRunning, attempt.delay = false, min(2*attempt.delay, maxComparisonDelay)
+		attempt.isRunning, attempt.delay = false, min(2*attempt.delay, MaxComparisonDelay)
 		attempt.nextTime = options.Loop.GetMonotonicTime() + attempt.delay
 	})
 }
 
 // evaluateHashes records how many voters have the hash of the local replica, unless a replica has another.
-func (check *adoptionCheck) evaluateHashes(descriptor *pb.ShardDescriptor, attempt *comparisonAttempt, digests []*pb.ReplicaDigest) {
-	options, hashes := &check.store.options, map[identity.NodeID][]byte{}
+func (check *AdoptionCheck) evaluateHashes(descriptor *pb.ShardDescriptor, attempt *comparisonAttempt, digests []*pb.ReplicaDigest) {
+	options, hashes := &check.manager.Options, map[identity.NodeID][]byte{}
 	for _, digest := range digests {
 		hashes[identity.NodeID(digest.NodeId)] = digest.Hash
 	}

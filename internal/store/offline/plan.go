@@ -1,42 +1,45 @@
-package store
+// Package offline applies the plan of a recovery to the files of a node whose replicas do not run.
+package offline
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
+	"log/slog"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store/repair"
 )
 
-// ApplyPlan turns the files of a frozen node into those of a member of the successor that options.Plan founds.
-// It blocks. After a crash it must be repeated, before any Open.
-func ApplyPlan(options Options) error {
-	applier := planApplier{shards: map[identity.ShardID]*recoverypb.ShardPlan{}}
-	for _, planned := range options.Plan.Shards {
+// Files are the open files of a node whose replicas do not run.
+type Files struct {
+	NodeID   identity.NodeID
+	Logger   *slog.Logger
+	Runner   *Runner
+	Log      *raftlog.Log
+	Engine   *lsm.Engine
+	Replicas repair.ReplicaSet
+	Repair   *repair.Manager
+}
+
+// ApplyPlan discards the logs and replicas that plan does not keep. It blocks.
+func ApplyPlan(files Files, plan *recovery.Plan) error {
+	applier := planApplier{Files: files, shards: map[identity.ShardID]*recoverypb.ShardPlan{}}
+	for _, planned := range plan.Shards {
 		applier.shards[planned.Shard.GetShardID()] = planned
 	}
-	// Without a witness no replica is intact, so each shard's first election needs all of its voters that are members.
-	offline := options
-	offline.Plan, offline.Witness = nil, nil
-	err := runOffline(offline, func(store offlineStore) error {
-		applier.offlineStore = store
-		return applier.applyPlan()
-	})
-	if err != nil {
-		return fmt.Errorf("join the successor %d: %w", options.Plan.SuccessorId, err)
-	}
-	return options.getLayout().ReplaceClusterMarkers()
+	return applier.applyPlan()
 }
 
 type planApplier struct {
-	offlineStore
+	Files
 	shards map[identity.ShardID]*recoverypb.ShardPlan
 }
 
@@ -45,7 +48,7 @@ func hasNoCopy(planned *recoverypb.ShardPlan) bool { return planned != nil && pl
 
 func (applier *planApplier) keepsReplica(key raftlog.GroupKey) bool {
 	planned := applier.shards[key.ShardID]
-	return hasNoCopy(planned) && planned.Shard.FindReplica(applier.options.NodeID).GetReplicaID() == key.ReplicaID ||
+	return hasNoCopy(planned) && planned.Shard.FindReplica(applier.NodeID).GetReplicaID() == key.ReplicaID ||
 		slices.Contains(planned.GetKeptReplicaIds(), uint64(key.ReplicaID))
 }
 
@@ -53,19 +56,19 @@ func (applier *planApplier) keepsReplica(key raftlog.GroupKey) bool {
 func (applier *planApplier) applyPlan() error {
 	keptGroups, orphanShardIDs := applier.discardLogs()
 	applier.copySetAsideEntries(keptGroups)
-	if err := applier.syncLog(); err != nil {
+	if err := applier.Runner.SyncLog(applier.Log); err != nil {
 		return err
 	}
-	for local := range applier.listShards() {
-		if applier.keepsReplica(raftlog.GroupKey{ShardID: local.id, ReplicaID: local.replicaID}) {
+	for local := range applier.Replicas.ListShards() {
+		if applier.keepsReplica(raftlog.GroupKey{ShardID: local.ID, ReplicaID: local.ReplicaID}) {
 			continue
 		}
-		applier.options.Logger.Warn("the recovery discards a replica", "shard", local.id, "corruption", local.corruption)
-		if err := applier.engine.DiscardShard(local.id); err != nil {
+		applier.Logger.Warn("the recovery discards a replica", "shard", local.ID, "corruption", local.Corruption)
+		if err := applier.Engine.DiscardShard(local.ID); err != nil {
 			return err
 		}
 	}
-	if err := applier.engine.ForgetRemovals(applier.isRemovalGivenUp); err != nil {
+	if err := applier.Engine.ForgetRemovals(applier.isRemovalGivenUp); err != nil {
 		return err
 	}
 	return applier.acceptLoss(orphanShardIDs)
@@ -73,12 +76,12 @@ func (applier *planApplier) applyPlan() error {
 
 // copySetAsideEntries rewrites the needed entries of the segments that are set aside, which are read only while a loss is recorded.
 func (applier *planApplier) copySetAsideEntries(groups []*raftlog.Group) {
-	pins := applier.log.GetSetAsidePins()
+	pins := applier.Log.GetSetAsidePins()
 	for _, group := range groups {
 		if !slices.ContainsFunc(pins, func(pin raftlog.Pin) bool { return pin.Key == group.GetKey() }) {
 			continue
 		}
-		if local, _ := applier.findReplica(group.GetKey().ShardID); local != nil {
+		if local := applier.Replicas.FindRunningReplica(group.GetKey().ShardID); local != nil {
 			group.CommitAndTruncate(local.GetCheckpointState().AppliedIndex)
 		}
 		group.Append(nil, group.GetHardState(), 0)
@@ -87,12 +90,12 @@ func (applier *planApplier) copySetAsideEntries(groups []*raftlog.Group) {
 }
 
 func (applier *planApplier) discardLogs() (keptGroups []*raftlog.Group, orphanShardIDs []uint64) {
-	groups := applier.listOrphanLogs()
-	for local := range applier.listShards() {
-		if local.replica != nil {
-			groups = append(groups, local.replica.GetLogGroup())
-		} else if local.keptLog != nil {
-			groups = append(groups, local.keptLog.Group)
+	groups := applier.Repair.ListOrphanLogs()
+	for local := range applier.Replicas.ListShards() {
+		if local.Replica != nil {
+			groups = append(groups, local.Replica.GetLogGroup())
+		} else if local.KeptLog != nil {
+			groups = append(groups, local.KeptLog.Group)
 		}
 	}
 	for _, group := range groups {
@@ -114,64 +117,34 @@ func (applier *planApplier) discardLogs() (keptGroups []*raftlog.Group, orphanSh
 // isRemovalGivenUp reports whether the successor has, or may assign, a replica ID that the record of removedID forbids.
 func (applier *planApplier) isRemovalGivenUp(shardID identity.ShardID, removedID identity.ReplicaID) bool {
 	descriptor := applier.shards[shardID].GetShard()
-	own := descriptor.FindReplica(applier.options.NodeID)
-	return !provesRemoval(descriptor, removedID) || own != nil && own.GetReplicaID() < removedID
+	own := descriptor.FindReplica(applier.NodeID)
+	return !repair.ProvesRemoval(descriptor, removedID) || own != nil && own.GetReplicaID() < removedID
 }
 
 // acceptLoss ends the node's recorded loss: its replicas have acknowledged nothing in the successor yet.
 func (applier *planApplier) acceptLoss(orphanShardIDs []uint64) error {
-	record, lacksCopy := &applier.loss, false
-	clear(record.completeShards)
+	completeShards, lacksCopy := map[identity.ShardID]keyspan.Span{}, false
 	for id, planned := range applier.shards {
 		switch {
-		case planned.Shard.FindReplica(applier.options.NodeID) == nil:
+		case planned.Shard.FindReplica(applier.NodeID) == nil:
 		case hasNoCopy(planned):
 			lacksCopy = true
 		default:
-			record.completeShards[id] = planned.Shard.GetKeySpan()
+			completeShards[id] = planned.Shard.GetKeySpan()
 		}
 	}
-	if lacksCopy {
-		record.orphanShardIDs = append(record.orphanShardIDs, orphanShardIDs...)
-	} else {
-		record.orphanShardIDs, record.suspectTables = orphanShardIDs, nil
-		if err := applier.removeUnusedFiles(); err != nil {
-			return err
-		}
-	}
-	if record.hasLoss && lacksCopy || len(orphanShardIDs) > 0 {
-		return record.file.WriteMessage(record.takeContents())
-	}
-	if err := applier.options.FS.Remove(record.file.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return applier.options.FS.SyncDirectory(applier.options.DataDirectory)
+	return applier.Repair.AcceptLoss(completeShards, orphanShardIDs, lacksCopy)
 }
 
-// removeUnusedFiles removes what was kept after a loss, so that no later start restores the predecessor's state from it.
-func (applier *planApplier) removeUnusedFiles() error {
-	if removeSegments, finishRemoval := applier.log.PlanSetAsideRemoval(); removeSegments != nil {
-		if err := removeSegments(); err != nil {
-			return err
-		}
-		finishRemoval()
-	}
-	if !applier.engine.HasKeptFiles() {
-		return nil
-	}
-	return applier.engine.RemoveKeptFiles()
-}
-
-// commitPlannedEntries commits the log of machine up to the entry at which the successor continues it, if it has that entry.
+// CommitPlannedEntries commits the log with key up to the entry at which the successor continues it, if it has that entry.
 // The planned split follows that entry in every log, so any replica may append it.
-func (store *Store) commitPlannedEntries(machine *shard.Machine) {
-	plan, state := store.options.Plan, machine.GetState()
+func CommitPlannedEntries(plan *recovery.Plan, log *raftlog.Log, key raftlog.GroupKey, state *shard.State) {
 	planned := plan.FindShard(state.Descriptor)
 	last, first := planned.GetLastEntry(), plan.GetFirstLeaderEntry(state.Descriptor)
 	if last == nil || state.AppliedIndex >= first.Index {
 		return
 	}
-	group := store.log.OpenGroup(store.getGroupKey(machine), state.AppliedIndex, state.AppliedTerm)
+	group := log.OpenGroup(key, state.AppliedIndex, state.AppliedTerm)
 	hasEntry := func(position *recoverypb.Position) bool { return group.GetTerm(position.Index) == position.Term }
 	hardState := group.GetHardState()
 	if hasEntry(last) && !hasEntry(first) {
