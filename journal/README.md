@@ -516,6 +516,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
 | [A long first round trip lets a wrong clock move the reference ahead](bug-long-round-trip-clock.md) | fixed |
 | [The console and the erasure metric pass over a given-up purge](bug-given-up-purge-shown-erased.md) | fixed |
+| [A quorum of three voters waits for a third clock](bug-three-voters-lack-clocks.md) | fixed |
 | [The Go client's bypass of a former leader never expires](bug-client-old-bypass.md) | refuted |
 | [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | refuted |
 | [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | refuted |

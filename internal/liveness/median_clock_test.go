@@ -46,6 +46,22 @@ func TestRestartedNodeTakesThreeAgreeingClocks(t *testing.T) {
 	})
 }
 
+func TestQuorumOfThreeVotersGetsAClockReferenceWhileItsOtherPeersAreDown(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[2:] {
+			node.process.Kill()
+		}
+		restarted := startNode(world, 2, 4)
+		restarted.options.ReplicationFactor = 3
+		restarted.process.SetClockOffset(time.Hour)
+		world.RunFor(time.Second)
+		require.False(t, restarted.options.Clock.HasReference(), "the two clocks disagree")
+		restarted.process.SetClockOffset(0)
+		world.RunFor(time.Second)
+		require.True(t, restarted.options.Clock.HasReference())
+	})
+}
+
 func TestLongRoundTripsGiveAClockReference(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
 		const delay = maxOffset/4 + 10*time.Millisecond

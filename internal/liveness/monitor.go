@@ -52,6 +52,8 @@ type Options struct {
 	HasReplicas func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
+	// ReplicationFactor bounds the clocks that a reference needs to a quorum of one shard. Zero means five.
+	ReplicationFactor int
 }
 
 // Stats describes the monitor's current state and its history.
@@ -303,7 +305,7 @@ func (monitor *Monitor) updateClockReference() {
 		return
 	}
 	wallTimes := append(monitor.wallTimes[:0], wallTime)
-	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(monitor.peers), maxWrongClockCount
+	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(monitor.peers), cmp.Or(monitor.options.ReplicationFactor/2, maxWrongClockCount)
 	for _, state := range monitor.sortedPeers {
 		if state.wallOrigin != 0 {
 			wallTimes = append(wallTimes, state.wallOrigin.Add(now))

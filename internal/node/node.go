@@ -97,6 +97,8 @@ func Start(config Config) (*Node, error) {
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
 		HasReplicas:  func() bool { return node.Store.HasReplicas() },
+
+		ReplicationFactor: config.Identity.ReplicationFactor,
 	})
 	node.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Liveness: node.Liveness})
 
