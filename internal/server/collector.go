@@ -14,6 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/metrics"
 )
 
 // nodeCollector reads the node's state for each scrape.
@@ -41,24 +43,24 @@ func (*nodeCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	server := collector.server
-	sample, err := readOnLoop(context.Background(), server, server.sampleNode)
+	sample, err := backend.ReadOnLoop(context.Background(), server.Loop, server.sampleNode)
 	if err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
 	emit := func(valueType prometheus.ValueType, name, help string, value float64) {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, value)
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metrics.NamePrefix+name, help, nil, nil), valueType, value)
 	}
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
 	status := sample.status
-	emitGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
-	emitGauge("can_lead", "0 while the node drains, is degraded or has a wrong clock.", convertBool(status.LeadRestriction == ""))
+	emitGauge("ready", "1 if /readyz succeeds.", metrics.ConvertBool(status.IsReady))
+	emitGauge("can_lead", "0 while the node drains, is degraded or has a wrong clock.", metrics.ConvertBool(status.LeadRestriction == ""))
 	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms or a table operation over 2 s, and three times as long as on its peers.",
-		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
-	degraded := prometheus.NewDesc(metricPrefix+"degraded", "1 while the node is much slower than its peers.", []string{"symptom"}, nil)
+		metrics.ConvertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
+	degraded := prometheus.NewDesc(metrics.NamePrefix+"degraded", "1 while the node is much slower than its peers.", []string{"symptom"}, nil)
 	for _, symptom := range liveness.RestrictionsDegraded.ListNames() {
 		hasSymptom := slices.Contains(sample.liveness.Restrictions.ListNames(), symptom)
-		output <- prometheus.MustNewConstMetric(degraded, prometheus.GaugeValue, convertBool(hasSymptom), symptom)
+		output <- prometheus.MustNewConstMetric(degraded, prometheus.GaugeValue, metrics.ConvertBool(hasSymptom), symptom)
 	}
 	emit(prometheus.CounterValue, "corrupt_replicas_total", "Corrupt or missing tables, manifests and log data found.", float64(sample.corruptionCount))
 	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
@@ -82,9 +84,9 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster, except under a legal hold.",
 		time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
-		float64(server.requestBudget.usedBytes.Load()+server.largeRequestBudget.usedBytes.Load()))
-	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.responseBudget.usedBytes.Load()))
-	if disk, err := server.node.Store.MeasureDisk(); err == nil {
+		float64(server.Budgets.Requests.GetUsedBytes()+server.Budgets.LargeRequests.GetUsedBytes()))
+	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.Budgets.Responses.GetUsedBytes()))
+	if disk, err := server.Node.Store.MeasureDisk(); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
 	}
@@ -96,10 +98,10 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 }
 
 func (server *Server) sampleNode() nodeSample {
-	node, ownID := server.node, server.identity.Load().NodeID
-	sample := nodeSample{status: server.describeReplicas(), erasedThrough: server.excludeGivenUpPurges(node.Purges.GetUnheldWatermark()),
+	node, ownID := server.Node, server.GetIdentity().NodeID
+	sample := nodeSample{status: server.admin.DescribeReplicas(), erasedThrough: server.admin.ExcludeGivenUpPurges(node.Purges.GetUnheldWatermark()),
 		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
-		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
+		now: server.Clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
@@ -129,9 +131,9 @@ func (server *Server) sampleNode() nodeSample {
 }
 
 func (server *Server) listStats() map[string]any {
-	node := server.node
+	node := server.Node
 	return map[string]any{
-		"loop": server.loop.GetStats(), "transport": server.network.GetStats(), "rpc": node.Endpoint.GetStats(),
+		"loop": server.Loop.GetStats(), "transport": server.Network.GetStats(), "rpc": node.Endpoint.GetStats(),
 		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
 		"directory": node.Directory.GetStats(), "purge": node.Purges.GetStats(),
 	}
@@ -148,7 +150,7 @@ func visitNumbers(name string, value reflect.Value, visit func(name string, valu
 	case value.Type() == reflect.TypeFor[hlc.Timestamp]():
 		visit(name+"_seconds", float64(value.Uint())/1e9)
 	case value.Kind() == reflect.Bool:
-		visit(name, convertBool(value.Bool()))
+		visit(name, metrics.ConvertBool(value.Bool()))
 	case value.CanInt(), value.CanUint(), value.CanFloat():
 		visit(name, value.Convert(reflect.TypeFor[float64]()).Float())
 	case value.Kind() == reflect.Struct:
@@ -160,11 +162,4 @@ func visitNumbers(name string, value reflect.Value, visit func(name string, valu
 			}
 		}
 	}
-}
-
-func convertBool(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -9,11 +9,11 @@ import (
 func (server *Server) openFileSystem() (env.FS, error) {
 	direct, err := osfs.NewDirect()
 	if err != nil {
-		server.logger.Info("the log uses buffered writes", "reason", err)
+		server.Logger.Info("the log uses buffered writes", "reason", err)
 		return osfs.New(), nil
 	}
 	server.directFS = direct
-	_, err = server.loop.Watch(direct.GetEventDescriptor(), func(bool, bool) { direct.FinishWrite() })
+	_, err = server.Loop.Watch(direct.GetEventDescriptor(), func(bool, bool) { direct.FinishWrite() })
 	return direct, err
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,23 +10,26 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
 // levelRecorder denies every call, and records the level that it needed.
 type levelRecorder struct {
-	Authorizer
-	level security.Level
+	backend.Authorizer
+	server *Server
+	level  security.Level
 }
 
-func (recorder *levelRecorder) AdmitMethod(_ context.Context, _ Caller, method string) *pb.Error {
-	recorder.level = getRequiredLevel(method)
+func (recorder *levelRecorder) AdmitMethod(_ context.Context, _ guard.Caller, method string) *pb.Error {
+	recorder.level = recorder.server.GetGuard(method).Level
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "denied")
 }
 
 func TestPageNeedsTheLevelOfItsHandler(t *testing.T) {
-	server, _ := startGRPCServer(t, 1<<20, nil)
-	recorder := &levelRecorder{}
-	server.authorizer, server.logger = recorder, slog.New(slog.DiscardHandler)
+	server := newRegisteredServer(t)
+	recorder := &levelRecorder{server: server}
+	server.Authorizer = recorder
 	handler := server.newHTTPServer().Handler
 	for path, expected := range map[string]security.Level{
 		"/": security.LevelMonitor, "/index.html": security.LevelMonitor, "/console.js": security.LevelMonitor,

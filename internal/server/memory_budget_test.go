@@ -18,3 +18,9 @@ func TestFullBudgetsLeaveSpaceForGarbage(t *testing.T) {
 		require.Less(t, usedBytes, getRuntimeLimit(memoryBytes)*5/6, "memoryBytes is %d", memoryBytes)
 	}
 }
+
+func TestRuntimeLimitLeavesSpaceForTheExecutable(t *testing.T) {
+	for memoryMiB, expectedMiB := range map[int64]int64{64: 52, 128: 104, 512: 456, 65536: 65256} {
+		require.Equal(t, expectedMiB, getRuntimeLimit(memoryMiB<<20)>>20)
+	}
+}

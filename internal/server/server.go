@@ -7,13 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -26,6 +24,12 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/server/admin"
+	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/data"
+	"github.com/wilvane/tidemark/internal/server/formation"
+	"github.com/wilvane/tidemark/internal/server/guard"
+	"github.com/wilvane/tidemark/internal/server/portmux"
 	"github.com/wilvane/tidemark/internal/transport"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -41,54 +45,20 @@ const (
 
 // Server is one node's process.
 type Server struct {
-	config    Config
-	logger    *slog.Logger
-	startTime time.Time
-	bootID    identity.BootID
-	identity  atomic.Pointer[nodeIdentity]
-	// identityMutex serializes the writes of identity.
-	identityMutex sync.Mutex
-	// formationMutex lets one attempt at a time found or join a cluster.
-	formationMutex sync.Mutex
-	// contacts holds the members that have called while the node had no cluster.
-	contacts        contactList
-	memberAddresses addressTable
-	recovery        recoveryService
-	// startupReason says what the node waits for. It is nil once the node runs, and the fields
-	// below do not change from then on.
-	startupReason atomic.Pointer[string]
-	isStopping    atomic.Bool
+	*backend.Backend
+	config Config
 	// fail ends Run with an error.
 	fail context.CancelCauseFunc
 	// nodeFailure receives the node's first fatal error, even once a shutdown has begun.
 	nodeFailure chan error
 
-	loop     *osenv.Loop
 	executor *osenv.Executor
 	directFS *osfs.DirectFS
-	network  *transport.TCP
-	// node and clock belong to the loop.
-	node  *node.Node
-	clock *hlc.Clock
-	// serve runs an admitted request, on the loop. A service may wrap it.
-	serve func(*pb.Request, func(*pb.Response))
-	// authorizer is nil if every caller may do everything.
-	authorizer   Authorizer
-	grpcServer   *guardedRegistrar
-	framedServer *framedServer
 
-	// waitingScanBudget is the part of requestBudget for scans that wait for credit. retainedInputBudget
-	// holds the large messages of streams whose credit ended within them.
-	waitingScanBudget, retainedInputBudget byteBudget
-
-	requestBudget, largeRequestBudget byteBudget
-	responseBudget                    responseBudget
-	inbound                           *inboundBudget
-	calls                             *callLimiter
-	unflushed                         connectionQueue
-	metrics                           *metrics
-	// givenUpPurges is nil until watchGivenUpPurges has listed them.
-	givenUpPurges atomic.Pointer[[]*pb.Purge]
+	formation    *formation.Server
+	data         *data.Server
+	framedServer *data.FramedServer
+	admin        *admin.Server
 }
 
 // minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
@@ -121,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Credentials != nil {
 		go config.Credentials.WatchFiles(ctx.Done(), certificateReloadInterval, config.Logger)
 	}
-	for err = errRestart; errors.Is(err, errRestart); {
+	for err = formation.ErrRestart; errors.Is(err, formation.ErrRestart); {
 		err = runServer(ctx, config, listener.(*net.TCPListener))
 	}
 	if errors.Is(err, context.Canceled) {
@@ -132,21 +102,10 @@ func Run(ctx context.Context, config Config) error {
 
 // runServer closes only a duplicate of listener, so that the port stays open while the node restarts.
 func runServer(ctx context.Context, config Config, listener *net.TCPListener) error {
-	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
-	server.nodeFailure = make(chan error, 1)
-	server.setBudgets(config.MemoryBytes / budgetShare)
-	server.metrics = newMetrics(server)
-	server.setStartupReason("it is looking for its cluster")
-	ctx, server.fail = context.WithCancelCause(ctx)
-	defer server.fail(nil)
-
-	stored, err := openIdentity(config.DataDirectory)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	server, err := openServer(config, fail)
 	if err != nil {
-		return err
-	}
-	server.identity.Store(&stored)
-	server.recovery.server = server
-	if err := server.recovery.loadState(); err != nil {
 		return err
 	}
 	file, err := listener.File()
@@ -161,11 +120,43 @@ func runServer(ctx context.Context, config Config, listener *net.TCPListener) er
 	return server.serveListener(ctx, duplicate)
 }
 
-func (server *Server) setBudgets(budgetBytes int64) {
-	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
-	server.largeRequestBudget.limitBytes = max(budgetBytes/2, 1)
-	server.waitingScanBudget.limitBytes, server.retainedInputBudget.limitBytes = budgetBytes/4, budgetBytes
-	server.inbound, server.calls = newInboundBudget(budgetBytes), newCallLimiter(budgetBytes/2)
+// openServer reads the node's identity, and creates the parts that exist before the node does.
+func openServer(config Config, fail context.CancelCauseFunc) (*Server, error) {
+	shared := backend.New(config.MemoryBytes / budgetShare)
+	shared.AdvertiseAddress, shared.Zone, shared.Credentials = config.AdvertiseAddress, config.Zone, config.Credentials
+	shared.Logger, shared.BootID = config.Logger, identity.BootID(rand.Uint64()|1)
+	shared.SetStartupReason("it is looking for its cluster")
+	membership, err := formation.Open(shared, formation.Options{
+		DataDirectory: config.DataDirectory, JoinAddresses: config.JoinAddresses, SplitKeys: config.SplitKeys,
+		MaxVersion: config.getMaxVersion(), Fail: fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	shared.GetIdentity = membership.GetRecipient
+	server := &Server{
+		Backend: shared, config: config, fail: fail, nodeFailure: make(chan error, 1),
+		formation: membership, data: data.NewServer(shared), admin: &admin.Server{Backend: shared},
+	}
+	shared.Metrics.AddCollector(&nodeCollector{server})
+	return server, nil
+}
+
+// registerServices runs after the node has recovered, and before its loop and gRPC server start.
+// With TLS, every request passes through the node's gate.
+func (server *Server) registerServices() {
+	serve := server.Node.Serve
+	if server.Credentials != nil {
+		server.EnforceRoles()
+		gate, serveAuthorized := server.Node.Access, serve
+		serve = func(request *pb.Request, respond func(*pb.Response)) {
+			gate.ServeClient(request, respond, serveAuthorized)
+		}
+	}
+	server.CreateGRPCServer()
+	server.formation.RegisterServices(server.GRPCServer, true)
+	server.data.RegisterService(serve)
+	server.admin.RegisterServices()
 }
 
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
@@ -173,62 +164,60 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	if err != nil {
 		return err
 	}
-	peerListener, clientListener := transport.SplitListener(listener, descriptorLimit, server.logger)
-	peerListener = server.recordContacts(peerListener)
-	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
-	go router.run(ctx)
+	peerListener, clientListener := transport.SplitListener(listener, descriptorLimit, server.Logger)
+	peerListener = server.formation.RecordContacts(peerListener)
+	router := portmux.NewRouter(clientListener, server.config.Credentials.NewServerConfig())
+	go router.Run(ctx)
 	httpServer := server.newHTTPServer()
-	go func() { _ = httpServer.Serve(router.newListener(router.httpConnections)) }()
+	go func() { _ = httpServer.Serve(router.NewListener(router.HTTPConnections)) }()
 	defer httpServer.Close()
-	server.framedServer = server.startFramedServer(router.newListener(router.framedConnections))
-	defer server.framedServer.closeConnections() // A failed node never answers the requests that its streams wait for.
+	server.framedServer = server.data.StartFramedServer(router.NewListener(router.FramedConnections))
+	defer server.framedServer.CloseConnections() // A failed node never answers the requests that its streams wait for.
 
-	startupServer := server.newStartupServer()
-	go func() { _ = startupServer.Serve(router.newListener(router.grpcConnections)) }()
+	startupServer := server.NewStartupServer()
+	server.formation.RegisterServices(startupServer, false)
+	go func() { _ = startupServer.Serve(router.NewListener(router.GRPCConnections)) }()
 	defer startupServer.Stop()
 
-	isNew := server.identity.Load().ClusterID == 0
+	isNew := server.GetIdentity().ClusterID == 0
 	if isNew {
-		if err := server.findCluster(ctx); err != nil {
+		if err := server.formation.FindCluster(ctx); err != nil {
 			return err
 		}
-		if err := server.recovery.loadState(); err != nil {
+		if err := server.formation.LoadRecoveryState(); err != nil {
 			return err
 		}
 	}
-	server.setStartupReason("it is reading its files")
+	server.SetStartupReason("it is reading its files")
 	err = server.startNode(ctx, peerListener, descriptorLimit)
 	if frozen, isFrozen := errors.AsType[*node.FrozenError](err); isFrozen {
 		return server.serveFrozen(ctx, frozen, startupServer)
 	} else if err != nil {
 		return err
 	}
-	server.node.Directory.SetAddressChecker(server.makeAddressChecker(ctx))
-	server.grpcServer = server.newGRPCServer()
+	server.Node.Directory.SetAddressChecker(server.formation.MakeAddressChecker(ctx))
 	server.registerServices()
-	server.registerPeerMethods()
-	server.enforceRoles()
-	server.loop.SetCycleInterval(server.config.CycleInterval, uint32(server.identity.Load().NodeID))
-	server.loop.SetFlush(server.unflushed.flushConnections)
-	go server.loop.Run()
-	go server.executor.AdaptProcessorCount(ctx, server.loop)
-	server.startupReason.Store(nil)
-	server.recovery.setReady(server.node.GetRecoveryState(), nil)
+	server.admin.RegisterPeerMethods()
+	server.Loop.SetCycleInterval(server.config.CycleInterval, uint32(server.GetIdentity().NodeID))
+	go server.Loop.Run()
+	go server.executor.AdaptProcessorCount(ctx, server.Loop)
+	server.MarkStarted()
+	server.formation.SetRecoveryReady(server.Node.GetRecoveryState(), nil)
 	go startupServer.GracefulStop()
-	go func() { _ = server.grpcServer.Serve(router.newListener(router.grpcConnections)) }()
-	server.logger.Info("node started", "cluster_id", server.identity.Load().ClusterID, "address", server.config.AdvertiseAddress,
-		"version", version.GetVersion(), "memory_bytes", server.config.MemoryBytes, "startup_time", server.getUptime())
+	go func() { _ = server.GRPCServer.Serve(router.NewListener(router.GRPCConnections)) }()
+	server.Logger.Info("node started", "cluster_id", server.GetIdentity().ClusterID, "address", server.config.AdvertiseAddress,
+		"version", version.GetVersion(), "memory_bytes", server.config.MemoryBytes, "startup_time", server.GetUptime())
 
 	if !isNew {
-		if err := server.checkJoinAddresses(ctx); err != nil {
+		if err := server.formation.CheckJoinAddresses(ctx); err != nil {
 			return err
 		}
 	}
-	go server.exchangeAddresses(ctx)
-	go server.announceCluster(ctx)
-	go server.watchGivenUpPurges(ctx)
+	go server.formation.ExchangeAddresses(ctx)
+	go server.formation.AnnounceCluster(ctx)
+	go server.admin.WatchGivenUpPurges(ctx)
 	<-ctx.Done()
-	if err := context.Cause(ctx); errors.Is(err, errRestart) {
+	if err := context.Cause(ctx); errors.Is(err, formation.ErrRestart) {
 		return cmp.Or(server.closeNode(), err)
 	} else if !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.
@@ -247,7 +236,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 // failNode ends the loop after its current cycle, and Run with an error.
 func (server *Server) failNode(cause error) {
 	err := fmt.Errorf("the node cannot continue: %w", cause)
-	server.loop.RequestStop()
+	server.Loop.RequestStop()
 	server.fail(err)
 	select {
 	case server.nodeFailure <- err:
@@ -257,8 +246,8 @@ func (server *Server) failNode(cause error) {
 
 // startNode recovers the node from its files. The loop does not run yet.
 func (server *Server) startNode(ctx context.Context, peerListener net.Listener, descriptorLimit int) (err error) {
-	config, stored := &server.config, *server.identity.Load()
-	if server.loop, err = osenv.NewLoop(); err != nil {
+	config, stored := &server.config, server.formation.GetStoredIdentity()
+	if server.Loop, err = osenv.NewLoop(); err != nil {
 		return err
 	}
 	server.executor = osenv.NewExecutor()
@@ -266,8 +255,8 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 	if err != nil {
 		return err
 	}
-	timeSource := env.Clock(server.loop)
-	executor := env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed, server.loop})
+	timeSource := env.Clock(server.Loop)
+	executor := server.data.WrapExecutor(server.executor)
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}
@@ -277,32 +266,32 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 	if config.Hooks.WrapClock != nil {
 		timeSource = config.Hooks.WrapClock(timeSource)
 	}
-	server.clock = hlc.NewClock(timeSource, config.MaxClockOffset)
-	server.logger = server.logger.With("node_id", stored.NodeID)
-	server.network = transport.NewTCP(transport.TCPOptions{
-		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.bootID, Address: config.AdvertiseAddress,
+	server.Clock = hlc.NewClock(timeSource, config.MaxClockOffset)
+	server.Logger = server.Logger.With("node_id", stored.NodeID)
+	server.Network = transport.NewTCP(transport.TCPOptions{
+		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.BootID, Address: config.AdvertiseAddress,
 		MaxQueueBytes: int(config.MemoryBytes / budgetShare),
-		Listener:      peerListener, Loop: server.loop, Clock: server.clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
+		Listener:      peerListener, Loop: server.Loop, Clock: server.Clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.Logger,
 	})
-	var network transport.Transport = server.network
+	var network transport.Transport = server.Network
 	if config.Hooks.WrapTransport != nil {
-		network = config.Hooks.WrapTransport(network, server.loop)
+		network = config.Hooks.WrapTransport(network, server.Loop)
 	}
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID, ReplicationFactor: stored.ReplicationFactor},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory,
 		Budgets: makeStoreBudgets(config.MemoryBytes, descriptorLimit),
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
-		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		Recovery: server.recovery.getState(), OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
+		Tuning: config.Tuning, Loop: server.Loop, Executor: executor, FS: fileSystem, Clock: server.Clock, Transport: network,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.Logger,
+		Recovery: server.formation.GetRecoveryState(), OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
 	}
 	if config.Hooks.WrapClock != nil {
-		nodeConfig.Loop = skewedLoop{server.loop, timeSource}
+		nodeConfig.Loop = skewedLoop{server.Loop, timeSource}
 	}
 	nodeConfig.SnapshotBytesPerSecond = config.SnapshotBytesPerSecond
 	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
-	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ownerClusterID, stored.NodeID), server.logger); err != nil {
+	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.OwnerClusterID, stored.NodeID), server.Logger); err != nil {
 		return err
 	}
 	if len(stored.Founding) == 0 {
@@ -315,63 +304,48 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("decode %s: %w", identityFileName, err)
+		return fmt.Errorf("decode %s: %w", formation.IdentityFileName, err)
 	}
-	if server.node, err = node.Start(nodeConfig); err != nil {
+	if server.Node, err = node.Start(nodeConfig); err != nil {
 		return err
 	}
-	server.serve = server.node.Serve
 	if stored.IsInitialized {
 		return nil
 	}
 	stored.IsInitialized = true
-	return server.storeIdentity(stored)
+	return server.formation.StoreIdentity(stored)
 }
 
 // stop moves the node's leaderships to its peers, and ends its goroutines. Whatever was
 // acknowledged is already durable.
 func (server *Server) stop() error {
-	server.isStopping.Store(true)
-	server.logger.Info("draining")
+	server.IsStopping.Store(true)
+	server.Logger.Info("draining")
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	_, err := callOnLoop(ctx, server, func(done func(struct{}, *pb.Error)) {
-		server.node.Directory.Drain(true, func(failure *pb.Error) { done(struct{}{}, failure) })
+	_, err := guard.CallOnLoop(ctx, server.Loop, func(done func(struct{}, *pb.Error)) {
+		server.Node.Directory.Drain(true, func(failure *pb.Error) { done(struct{}{}, failure) })
 	})
 	if err != nil {
-		server.logger.Warn("the drain is incomplete", "error", err)
+		server.Logger.Warn("the drain is incomplete", "error", err)
 	}
 	return server.closeNode()
 }
 
 // closeNode ends the node's goroutines, and releases its files.
 func (server *Server) closeNode() error {
-	server.isStopping.Store(true)
-	forcedStop := time.AfterFunc(stopGracePeriod, server.grpcServer.Stop)
+	server.IsStopping.Store(true)
+	forcedStop := time.AfterFunc(stopGracePeriod, server.GRPCServer.Stop)
 	defer forcedStop.Stop()
 	var grpcStop sync.WaitGroup
-	grpcStop.Go(server.grpcServer.GracefulStop)
-	server.framedServer.stopAfter(stopGracePeriod)
+	grpcStop.Go(server.GRPCServer.GracefulStop)
+	server.framedServer.StopAfter(stopGracePeriod)
 	grpcStop.Wait()
-	server.loop.Stop()
-	server.network.Close()
+	server.Loop.Stop()
+	server.Network.Close()
 	server.executor.Close()
-	server.logger.Info("node stopped")
-	return errors.Join(server.closeFileSystem(), server.node.Close())
-}
-
-func (server *Server) getUptime() time.Duration { return time.Since(server.startTime) }
-
-func (server *Server) setStartupReason(reason string) { server.startupReason.Store(&reason) }
-
-// isStarted reports whether the node's loop runs.
-func (server *Server) isStarted() bool { return server.startupReason.Load() == nil }
-
-func (server *Server) describeStartup() string {
-	if reason := server.startupReason.Load(); reason != nil {
-		return "the node is starting: " + *reason
-	}
-	return "the node has just started"
+	server.Logger.Info("node stopped")
+	return errors.Join(server.closeFileSystem(), server.Node.Close())
 }
 
 // skewedLoop gives every part of the node, the failure detector included, the wall time of Hooks.WrapClock.
@@ -381,3 +355,22 @@ type skewedLoop struct {
 }
 
 func (loop skewedLoop) GetWallTime() time.Time { return loop.clock.GetWallTime() }
+
+// serveFrozen answers only startupServer's methods until ctx ends.
+func (server *Server) serveFrozen(ctx context.Context, frozen *node.FrozenError, startupServer *guard.Server) error {
+	server.Loop.RequestStop()
+	server.Loop.Run()
+	server.Network.Close()
+	server.executor.Close()
+	if err := server.closeFileSystem(); err != nil {
+		return err
+	}
+	server.Logger.Warn(frozen.Error())
+	server.SetStartupReason(frozen.Error())
+	server.formation.SetRecoveryReady(frozen.State, frozen.Report)
+	<-ctx.Done()
+	forcedStop := time.AfterFunc(stopGracePeriod, startupServer.Stop)
+	defer forcedStop.Stop()
+	startupServer.GracefulStop()
+	return context.Cause(ctx)
+}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
 const latin1Text = "caf\xe9"
@@ -17,7 +18,7 @@ func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
 		"hold_id":       &pb.ChangePurgeSettingsRequest{HoldId: latin1Text},
 		"role.users[1]": &pb.ChangeRoleRequest{Role: &pb.Role{Users: []string{"valid", latin1Text}}},
 	} {
-		_, err := handleWithValidText(t.Context(), request, "", nil)
+		_, err := guard.HandleWithValidText(t.Context(), request, guard.Method{}, nil)
 		require.ErrorContains(t, err, expected+` is "caf\xe9", expected UTF-8 text`)
 	}
 	write := &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("b")}}, Purge: &pb.PurgeOptions{Name: latin1Text}}
@@ -28,7 +29,7 @@ func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
 
 func TestStoredTextThatIsNotUTF8StaysListable(t *testing.T) {
 	stored := &pb.ListPurgesResponse{Purges: []*pb.Purge{{Name: "café"}, {Name: latin1Text}}}
-	actual, err := handleWithValidText(t.Context(), &pb.ListPurgesRequest{}, "", func(context.Context, any) (any, error) {
+	actual, err := guard.HandleWithValidText(t.Context(), &pb.ListPurgesRequest{}, guard.Method{}, func(context.Context, any) (any, error) {
 		return stored, nil
 	})
 	require.NoError(t, err)

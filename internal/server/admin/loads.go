@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/guard"
+)
+
+var loadMethods = guard.Methods{
+	pb.Loads_LoadRows_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.ChunkCallCount,
+		GetScope: getLoadScope,
+	},
+	pb.Loads_MarkPurgeUndone_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+	},
+	pb.Loads_CreateLoadJob_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+		GetScope: guard.GetSpanScope,
+	},
+	pb.Loads_ListLoadJobs_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+	},
+	pb.Loads_EndLoadJob_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+	},
+}
+
+// loadService authorizes loads, their jobs and undos.
+type loadService struct {
+	pb.UnimplementedLoadsServer
+	server *Server
+	purges *purgeService
+}
+
+func (service *loadService) authorizeRequest(caller guard.Caller, request *pb.Request) *pb.Error {
+	if service.server.Authorizer == nil {
+		return nil
+	}
+	return service.server.Authorizer.AuthorizeRequest(caller, request)
+}
+
+// authorizeLoad requires write on each key, and read because its result reveals the key's state. An undo also needs range-delete.
+func (service *loadService) authorizeLoad(caller guard.Caller, load *pb.LoadRequest) *pb.Error {
+	mutation := new(pb.Mutation)
+	equivalent := &pb.Request{Get: new(pb.GetRequest), Write: &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}}
+	for _, row := range load.Rows {
+		equivalent.Get.Key, mutation.Key = row.Key, row.Key
+		if len(load.UndonePurgeIds) > 0 {
+			equivalent.Write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(row.Key))}
+		}
+		if denial := service.authorizeRequest(caller, equivalent); denial != nil {
+			return denial
+		}
+	}
+	return nil
+}
+
+func (service *loadService) LoadRows(ctx context.Context, request *pb.LoadRequest) (*pb.LoadResponse, error) {
+	if failure := request.Validate(); failure != nil {
+		return nil, failure
+	}
+	caller := guard.GetCaller(ctx)
+	if denial := service.authorizeLoad(caller, request); denial != nil {
+		return nil, denial
+	}
+	response, err := guard.CallOnLoop(ctx, service.server.Loop, func(done func(*pb.LoadResponse, *pb.Error)) {
+		service.server.Node.Coordinator.LoadRows(request, caller.Name, done)
+	})
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN { // That holds for every failed load, and callers repeat it.
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
+	}
+	return response, err
+}
+
+func (service *loadService) MarkPurgeUndone(ctx context.Context, request *pb.MarkPurgeUndoneRequest) (*pb.MarkPurgeUndoneResponse, error) {
+	receipt, err := service.purges.findVisibleReceipt(ctx, &pb.GetPurgeRequest{Id: request.PurgeId})
+	if err != nil {
+		return nil, err
+	}
+	server, caller := service.server, guard.GetCaller(ctx)
+	equivalent := &pb.Request{Write: &pb.WriteRequest{RangeDeletes: receipt.ListCoveredSpans()}}
+	if denial := service.authorizeRequest(caller, equivalent); denial != nil { // Its message could name another tenant's key.
+		return nil, pb.NewError(denial.Code, "user %q is not known to have range-delete on all spans and keys of the purge", caller.Name)
+	}
+	undoneIDs, err := backend.CallDirectory(ctx, server.Loop, func(done func([]string, *pb.Error)) {
+		server.Node.Purges.MarkUndone(receipt, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	server.Logger.Info("purge marked undone", "purge_id", receipt.Id, "by", caller.Name)
+	return &pb.MarkPurgeUndoneResponse{UndonePurgeIds: undoneIDs}, nil
+}
+
+// authorizeJob requires read on span. That already permits an expiring hold, which keeps more than a job does.
+func (service *loadService) authorizeJob(caller guard.Caller, span *pb.Span) *pb.Error {
+	return service.authorizeRequest(caller, &pb.Request{Scan: &pb.ScanRequest{Span: span}})
+}
+
+func (service *loadService) CreateLoadJob(ctx context.Context, request *pb.CreateLoadJobRequest) (*pb.LoadJob, error) {
+	if failure := request.Validate(); failure != nil {
+		return nil, failure
+	}
+	server, caller := service.server, guard.GetCaller(ctx)
+	if denial := service.authorizeJob(caller, request.Span); denial != nil {
+		return nil, denial
+	}
+	owner := purge.LoadJobOwner{
+		Principal: caller.Name, MayHold: service.purges.authorizeHold(caller, request.Span) == nil,
+		HasQuota: server.AuthorizeMethod(caller, pb.Purges_ChangeSettings_FullMethodName) != nil,
+	}
+	return backend.CallDirectory(ctx, server.Loop, func(done func(*pb.LoadJob, *pb.Error)) {
+		server.Node.Purges.CreateLoadJob(request, owner, done)
+	})
+}
+
+func (service *loadService) ListLoadJobs(ctx context.Context, _ *pb.ListLoadJobsRequest) (*pb.ListLoadJobsResponse, error) {
+	jobs, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.ListLoadJobs)
+	return &pb.ListLoadJobsResponse{Jobs: slices.DeleteFunc(slices.Clone(jobs), func(job *pb.LoadJob) bool {
+		return service.authorizeJob(guard.GetCaller(ctx), job.Span) != nil && service.purges.authorizeSpans(ctx, job.Span) != nil
+	})}, err
+}
+
+func (service *loadService) EndLoadJob(ctx context.Context, request *pb.EndLoadJobRequest) (*pb.LoadJob, error) {
+	caller := guard.GetCaller(ctx)
+	authorize := func(job *pb.LoadJob) *pb.Error {
+		if job.Principal == caller.Name || service.purges.authorizeHold(caller, job.Span) == nil {
+			return nil
+		}
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"user %q did not create the job %q, and has no hold permission on its span", caller.Name, job.Name)
+	}
+	job, err := backend.CallDirectory(ctx, service.server.Loop, func(done func(*pb.LoadJob, *pb.Error)) {
+		service.server.Node.Purges.EndLoadJob(request, caller.Name, authorize, done)
+	})
+	if job == nil && err == nil {
+		return nil, status.Errorf(codes.NotFound, "no job has the name %.200q", request.Name)
+	}
+	return job, err
+}
+
+func getLoadScope(request any) guard.Scope {
+	rows := request.(*pb.LoadRequest).Rows
+	if len(rows) == 0 {
+		return guard.Scope{}
+	}
+	return guard.Scope{Spans: []*pb.Span{{Start: rows[0].GetKey(), End: keyspan.GetSuccessor(rows[len(rows)-1].GetKey())}}}
+}

@@ -1,0 +1,30 @@
+// Package admin implements the Admin, Fleet, Purges, Loads, Roles and Health services. Each service's file declares its guards.
+package admin
+
+import (
+	"sync/atomic"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/server/backend"
+)
+
+// Server reports the state of the node, its cluster and its purges. Its own methods authorize no caller.
+type Server struct {
+	*backend.Backend
+	// givenUpPurges is nil until WatchGivenUpPurges has listed them.
+	givenUpPurges atomic.Pointer[[]*pb.Purge]
+}
+
+// RegisterServices runs after the node has recovered, and before its loop and gRPC server start.
+func (server *Server) RegisterServices() {
+	newRegistrar := server.GRPCServer.NewRegistrar
+	pb.RegisterAdminServer(newRegistrar(adminMethods), &adminService{server: server})
+	pb.RegisterFleetServer(newRegistrar(fleetMethods), &fleetService{server: server, directory: server.Node.Directory})
+	purges := &purgeService{server: server, catalog: server.NewPurgeCatalog()}
+	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
+	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
+	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
+	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{server: server})
+}

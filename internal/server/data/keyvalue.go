@@ -1,0 +1,168 @@
+package data
+
+import (
+	"context"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/server/guard"
+	"github.com/wilvane/tidemark/internal/server/metrics"
+)
+
+var keyValueMethods = guard.Methods{
+	pb.KeyValue_Write_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true, HasOwnReceiveQueue: true,
+	},
+	pb.KeyValue_Stream_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_Get_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_MultiGet_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_Scan_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_GetUsage_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_GetTimestamp_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
+		ValidatesOwnText: true,
+	},
+	pb.KeyValue_GetRoutes_FullMethodName: {
+		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+		ValidatesOwnText: true, IsDiagnostic: true,
+	},
+}
+
+// keyValueService implements the data API. Its unary methods and its stream share one path.
+type keyValueService struct {
+	pb.UnimplementedKeyValueServer
+	server *Server
+	// call is the state of a unary call, each of which has its own service.
+	call guard.DataCall
+}
+
+// BindCall implements guard.DataService.
+func (service *keyValueService) BindCall() (any, *guard.DataCall) {
+	bound := &keyValueService{server: service.server}
+	return bound, &bound.call
+}
+
+func (service *keyValueService) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{Write: request})
+	return response.GetWrite(), err
+}
+
+func (service *keyValueService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{Get: request})
+	return response.GetGet(), err
+}
+
+func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{Scan: request})
+	if err != nil {
+		return nil, err
+	}
+	page := response.Scan
+	result := &pb.ScanResponse{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan, RowCount: page.RowCount}
+	// The encoder copies unknown fields verbatim, so the rows reach the caller without being decoded here.
+	result.ProtoReflect().SetUnknown(page.EncodedRows)
+	return result, nil
+}
+
+func (service *keyValueService) MultiGet(ctx context.Context, request *pb.MultiGetRequest) (*pb.MultiGetResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{MultiGet: request})
+	if err != nil {
+		return nil, err
+	}
+	result := &pb.MultiGetResponse{ReadTimestamp: response.Scan.ReadTimestamp}
+	result.ProtoReflect().SetUnknown(response.Scan.EncodedRows) // As in Scan.
+	return result, nil
+}
+
+func (service *keyValueService) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{GetUsage: request})
+	return response.GetGetUsage(), err
+}
+
+func (service *keyValueService) GetTimestamp(ctx context.Context, request *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{GetTimestamp: request})
+	return response.GetGetTimestamp(), err
+}
+
+func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
+	if request.Span != nil {
+		if failure := request.Span.Validate("span"); failure != nil {
+			return nil, failure
+		}
+	}
+	server, span := service.server, request.Span.GetKeySpan()
+	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
+		stored := server.GetIdentity()
+		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
+			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate(), Routes: server.Node.Routes.List(span)}
+		for _, plan := range server.Node.Directory.GetRecoveries() {
+			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
+			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)
+		}
+		if server.Authorizer != nil {
+			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.
+			response.Routes = slices.DeleteFunc(server.Node.Access.ClipRoutes(guard.GetCaller(ctx).Name, response.Routes),
+				func(route *pb.Route) bool { return !route.Shard.GetKeySpan().Overlaps(span) })
+		}
+		isListed := map[uint32]bool{response.NodeId: true}
+		response.Nodes = []*pb.NodeAddress{{NodeId: response.NodeId, Address: server.AdvertiseAddress}}
+		for _, route := range response.Routes {
+			for _, replica := range route.Shard.Replicas {
+				if nodeID := uint32(replica.GetNode()); !isListed[nodeID] {
+					isListed[nodeID] = true
+					if address := server.Node.Directory.GetAddress(replica.GetNode()); address != "" {
+						response.Nodes = append(response.Nodes, &pb.NodeAddress{NodeId: nodeID, Address: address})
+					}
+				}
+			}
+		}
+		done(response, nil)
+	})
+}
+
+// serveUnary runs one request of a gRPC caller. A failed request returns its *pb.Error.
+func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	server, reservedBytes := service.server, service.call.ReservedBytes
+	service.call.ReservedBytes = 0
+	operation, startTime := metrics.GetOperation(request), server.GetUptime()
+	chargedBytes, failure := server.admitRequest(guard.GetCaller(ctx), request, reservedBytes)
+	if failure != nil {
+		server.Metrics.RecordRequest(operation, failure, 0)
+		return nil, failure
+	}
+	response, err := guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
+		server.Loop.CountRequest()
+		request.ShortenCutoffTimeout(server.GetUptime() - startTime)
+		server.serve(request, func(response *pb.Response) {
+			if server.Budgets.ReleaseRequest(chargedBytes); getRowBytes(response) < guard.MinReferencedBytes {
+				server.Metrics.RecordRequest(operation, response.Error, server.GetUptime()-startTime)
+			}
+			done(response, response.Error)
+		})
+	})
+	if service.call.HasLargeResponse = err == nil && getRowBytes(response) >= guard.MinReferencedBytes; !service.call.HasLargeResponse {
+		return response, err
+	}
+	failure = guard.GetConnection(ctx).CheckRows(getRowBytes(response))
+	if server.Metrics.RecordRequest(operation, failure, server.GetUptime()-startTime); failure != nil {
+		return nil, failure
+	}
+	return response, nil
+}

@@ -1,0 +1,39 @@
+// Package data serves the KeyValue API: unary calls, gRPC streams and framed streams.
+package data
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/guard"
+)
+
+// Server admits data requests, and passes them to the node.
+type Server struct {
+	*backend.Backend
+	// serve runs an admitted request, on the loop.
+	serve func(*pb.Request, func(*pb.Response))
+	// waitingScanBudget is the part of the request budget for scans that wait for credit. retainedInputBudget
+	// holds the large messages of streams whose credit ended within them.
+	waitingScanBudget, retainedInputBudget guard.ByteBudget
+	unflushed                              connectionQueue
+}
+
+// NewServer returns a server that needs RegisterService before the node starts.
+func NewServer(shared *backend.Backend) *Server {
+	server, budgetBytes := &Server{Backend: shared}, shared.Budgets.Requests.LimitBytes
+	server.waitingScanBudget.LimitBytes, server.retainedInputBudget.LimitBytes = budgetBytes/4, budgetBytes
+	return server
+}
+
+// RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
+func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
+	server.serve = serve
+	server.Loop.SetFlush(server.unflushed.flushConnections)
+	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
+}
+
+// WrapExecutor makes read tasks send their responses, and keeps tasks from yielding to a backlog. Loop must be set.
+func (server *Server) WrapExecutor(executor env.Executor) env.Executor {
+	return flushingExecutor{backlogAwareExecutor{executor, &server.Budgets.Requests}, &server.unflushed, server.Loop}
+}

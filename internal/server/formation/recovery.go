@@ -1,0 +1,127 @@
+package formation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/server/guard"
+)
+
+// ErrRestart ends a Server whose recovery state has changed. Run then starts another in the same process.
+var ErrRestart = errors.New("the node restarts for a recovery")
+
+var recoveryMethods = guard.Methods{
+	// The roles can be unavailable, and that error would make "tidemark recover" count the node as missing.
+	recoverypb.Recovery_Step_FullMethodName: {
+		Level: security.LevelAdmin, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
+		IgnoresRoles: true,
+	},
+}
+
+// recoveryService answers "tidemark recover".
+type recoveryService struct {
+	recoverypb.UnimplementedRecoveryServer
+	server *Server
+
+	// mutex guards the fields below, and the writes of state.
+	mutex sync.Mutex
+	state recovery.NodeState
+	// isReady is set from when the node has read its files until it decides to restart. Only then may state change.
+	isReady bool
+	// frozenReport is nil unless the node is frozen.
+	frozenReport *recovery.Report
+}
+
+// LoadRecoveryState reads the node's recovery state, and sets the cluster of its identity to the last successor.
+func (server *Server) LoadRecoveryState() error {
+	stored := *server.identity.Load()
+	var seed directory.Seed
+	if err := seed.UnmarshalVT(stored.Seed); err != nil {
+		return fmt.Errorf("decode %s: %w", IdentityFileName, err)
+	}
+	owner := identity.Owner{ClusterID: stored.ClusterID, NodeID: stored.NodeID}
+	state, err := recovery.ReadNodeState(osfs.New(), server.options.DataDirectory, owner, seed.Recoveries)
+	server.recovery.mutex.Lock()
+	defer server.recovery.mutex.Unlock()
+	server.recovery.state, stored.OwnerClusterID, stored.ClusterID = state, owner.ClusterID, state.GetClusterID()
+	server.identity.Store(&stored)
+	return err
+}
+
+// GetRecoveryState returns the recovery state that the node last read or wrote.
+func (server *Server) GetRecoveryState() recovery.NodeState {
+	server.recovery.mutex.Lock()
+	defer server.recovery.mutex.Unlock()
+	return server.recovery.state
+}
+
+// SetRecoveryReady permits changes of state. frozenReport is nil unless the node is frozen.
+func (server *Server) SetRecoveryReady(state recovery.NodeState, frozenReport *recovery.Report) {
+	server.recovery.mutex.Lock()
+	defer server.recovery.mutex.Unlock()
+	server.recovery.state, server.recovery.frozenReport, server.recovery.isReady = state, frozenReport, true
+}
+
+func (service *recoveryService) Step(ctx context.Context, request *recovery.Request) (*recovery.Report, error) {
+	server := service.server
+	// A frozen node has no roles, so a caller that depends on one could not continue.
+	const method = recoverypb.Recovery_Step_FullMethodName
+	if failure := server.AdmitStartupCall(ctx, method, recoveryMethods[method].Level); failure != nil {
+		return nil, failure
+	}
+	if err := recovery.ValidateRequest(request); err != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	report, err := service.handleRequest(request)
+	if report == nil && err == nil {
+		report, err = guard.CallOnLoop(ctx, server.Loop, func(done func(*recovery.Report, *pb.Error)) {
+			if report, err := server.Node.MakeRecoveryReport(); err != nil {
+				done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err))
+			} else {
+				done(report, nil)
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range server.options.JoinAddresses {
+		report.Peers = append(report.Peers, &pb.NodeAddress{Address: address})
+	}
+	return report, nil
+}
+
+// handleRequest returns no report if the node keeps running.
+func (service *recoveryService) handleRequest(request *recovery.Request) (*recovery.Report, error) {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	if !service.isReady {
+		return service.state.MakeReport(), nil
+	}
+	next, isChanged := service.state.HandleRequest(request, rand.Uint64())
+	if !isChanged {
+		return proto.CloneOf(service.frozenReport), nil
+	}
+	server := service.server
+	// A write that fails may still have replaced the file, so the node reads it again.
+	defer server.options.Fail(ErrRestart)
+	service.isReady = false
+	if err := next.Write(osfs.New(), server.options.DataDirectory); err != nil {
+		return nil, fmt.Errorf("node %d cannot store its recovery state: %w", next.Owner.NodeID, err)
+	}
+	service.state = next
+	server.Logger.Warn("restarting for 'tidemark recover'", "cluster_id", next.GetClusterID(), "is_frozen", next.FreezeToken != 0)
+	return next.MakeReport(), nil
+}

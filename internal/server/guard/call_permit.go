@@ -1,0 +1,129 @@
+package guard
+
+import (
+	"bytes"
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/security"
+)
+
+// nodeCallFactor is the ratio of a method's running calls on a node to those of one user, within one permitScope.
+const nodeCallFactor = 4
+
+// permitScope identifies the shards that a call may wait for. Only calls with equal scopes share permits, so those
+// that wait for an unavailable shard delay no call for another. The zero value is for calls that address no data shard.
+type permitScope struct {
+	firstShardID, lastShardID uint64
+	needsDirectory            bool
+}
+
+// findPermitScope returns the scope of request, which need not be valid.
+func (server *Server) findPermitScope(ctx context.Context, guard Method, request any) (permitScope, error) {
+	if guard.GetScope == nil {
+		return permitScope{}, nil
+	}
+	scope := guard.GetScope(request)
+	spans := scope.Spans
+	if len(spans) == 0 {
+		return permitScope{}, nil
+	}
+	hull := spans[0].GetKeySpan()
+	for _, span := range spans[1:] {
+		if bytes.Compare(span.GetStart(), hull.Start) < 0 {
+			hull.Start = span.GetStart()
+		}
+		if !hull.IsUnbounded() && span.GetKeySpan().EndsAfter(hull.End) {
+			hull.End = span.GetEnd()
+		}
+	}
+	if hull.IsEmpty() {
+		return permitScope{}, nil
+	}
+	return CallOnLoop(ctx, server.options.Loop, func(done func(permitScope, *pb.Error)) {
+		segments := server.options.GetSegments(hull)
+		done(permitScope{segments[0].Route.GetShard().GetId(), segments[len(segments)-1].Route.GetShard().GetId(), scope.NeedsDirectory}, nil)
+	})
+}
+
+type semaphoreKey struct {
+	callQueueKey
+	scope permitScope
+	// isShared is set, and user is empty, for the semaphore of all users.
+	isShared bool
+}
+
+// permitSemaphore exists while a call holds or awaits one of its permits.
+type permitSemaphore struct {
+	permits        chan struct{}
+	referenceCount int
+}
+
+// callPermit is one call's permission to run. It is not safe for concurrent use.
+type callPermit struct {
+	limiter          *callLimiter
+	key              callQueueKey
+	scope            permitScope
+	maxUserCallCount int
+	releaseFunctions []func()
+}
+
+// acquire waits until the call may run, or until ctx ends. The caller calls release in either case.
+func (permit *callPermit) acquire(ctx context.Context) error {
+	err := permit.acquireSemaphore(ctx, semaphoreKey{callQueueKey: permit.key, scope: permit.scope}, permit.maxUserCallCount)
+	if err != nil || security.IsReserved(permit.key.user) { // Administration waits for no tenant.
+		return err
+	}
+	return permit.acquireSemaphore(ctx, semaphoreKey{callQueueKey{method: permit.key.method}, permit.scope, true}, nodeCallFactor*permit.maxUserCallCount)
+}
+
+func (permit *callPermit) acquireSemaphore(ctx context.Context, key semaphoreKey, capacity int) error {
+	limiter := permit.limiter
+	limiter.mutex.Lock()
+	semaphore := limiter.semaphores[key]
+	if semaphore == nil {
+		semaphore = &permitSemaphore{permits: make(chan struct{}, capacity)}
+		limiter.semaphores[key] = semaphore
+	}
+	semaphore.referenceCount++
+	limiter.mutex.Unlock()
+	dropReference := func() {
+		limiter.mutex.Lock()
+		defer limiter.mutex.Unlock()
+		if semaphore.referenceCount--; semaphore.referenceCount == 0 {
+			delete(limiter.semaphores, key)
+		}
+	}
+	select {
+	case semaphore.permits <- struct{}{}:
+		permit.releaseFunctions = append(permit.releaseFunctions, func() { <-semaphore.permits }, dropReference)
+		return nil
+	case <-ctx.Done():
+		dropReference()
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// release may be called repeatedly.
+func (permit *callPermit) release() {
+	for _, release := range permit.releaseFunctions {
+		release()
+	}
+	permit.releaseFunctions = nil
+}
+
+// WaitWithoutPermit lends the call's permit to others while wait, which holds no page, waits for shards outside
+// the call's scope. It runs on the handler's goroutine. After an error, the call has no permit and must end.
+func WaitWithoutPermit(ctx context.Context, wait func() error) error {
+	charge, isCharged := ctx.Value(callChargeKey{}).(*callCharge)
+	if !isCharged {
+		return wait()
+	}
+	charge.permit.release()
+	if err := wait(); err != nil {
+		return err
+	}
+	return charge.permit.acquire(ctx)
+}

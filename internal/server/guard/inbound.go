@@ -1,0 +1,242 @@
+package guard
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// gRPC buffers a whole message before the request budget can refuse it. Three limits bound those buffers:
+//   - A connection that has buffered over maxUnmeteredBytes reads on only while it holds one of the node's slots.
+//     That threshold falls to MinUnmeteredBytes as the connections together fill the node's shared buffer.
+//   - On each connection, maxReceiveCount unary writes and as many other unary calls receive at a time. The others get one stream window.
+//   - Those others, and the streams beyond the first maxReceiveCount, are refused when the connection has buffered maxConnectionBytes.
+const (
+	streamWindowBytes  = 1 << 20
+	maxUnmeteredBytes  = 3 << 20
+	MinUnmeteredBytes  = 64 << 10
+	maxReceiveCount    = 2
+	maxConnectionBytes = maxReceiveCount*pb.MaxMessageBytes + 8<<20
+	// A connection keeps its slot while it reads MinSlotBytes per SlotInterval. After the first
+	// interval, it keeps it only until its next message is complete.
+	SlotInterval = time.Second
+	MinSlotBytes = 256 << 10
+)
+
+// InboundBudget bounds the messages that are being received. It is safe for concurrent use.
+type InboundBudget struct {
+	// slots is a semaphore for messages of any size.
+	slots chan struct{}
+	// userTurns maps each user to a semaphore that lets one of its connections wait for slots.
+	userTurns sync.Map
+	// waiterCount is the number of connections that wait for a slot.
+	waiterCount atomic.Int64
+	// SharedBuffer holds what connections receive without a slot.
+	SharedBuffer ByteBudget
+}
+
+// newInboundBudget has as many slots as messages fit in budgetBytes, and at least one.
+func newInboundBudget(budgetBytes int64) *InboundBudget {
+	return &InboundBudget{slots: make(chan struct{}, max(1, budgetBytes/pb.MaxMessageBytes)), SharedBuffer: ByteBudget{LimitBytes: budgetBytes / 2}}
+}
+
+// AcquireSlot fails only if ctx ends. Users take turns, so any number of one user's stalled connections delay
+// another user as much as two do.
+func (inbound *InboundBudget) AcquireSlot(ctx context.Context, user string) error {
+	inbound.waiterCount.Add(1)
+	defer inbound.waiterCount.Add(-1)
+	stored, _ := inbound.userTurns.LoadOrStore(user, make(chan struct{}, 1))
+	turn := stored.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case inbound.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// ReleaseSlot returns the slot of AcquireSlot.
+func (inbound *InboundBudget) ReleaseSlot() { <-inbound.slots }
+
+// getUnmeteredBytes returns how much a gRPC connection may buffer without a slot. It is at most the free
+// part of the shared buffer, so those that buffer the most stop first.
+func (inbound *InboundBudget) getUnmeteredBytes() int {
+	freeBytes := inbound.SharedBuffer.LimitBytes - inbound.SharedBuffer.usedBytes.Load()
+	return int(min(max(freeBytes, MinUnmeteredBytes), maxUnmeteredBytes))
+}
+
+// MeteredConnection estimates the bytes that gRPC has read and not yet decoded.
+type MeteredConnection struct {
+	net.Conn
+	user     string
+	inbound  *InboundBudget
+	outbound outboundMeter
+	// These are semaphores of maxReceiveCount. unaryReceives is for the unary methods other than Write.
+	writeReceives, unaryReceives, streamReceives chan struct{}
+	lifetime                                     context.Context
+	cancel                                       context.CancelFunc
+
+	mutex         sync.Mutex
+	bufferedBytes int
+	// sharedBytes is the part of bufferedBytes that is charged to the shared buffer.
+	sharedBytes int
+	// slotTimer is set while the connection holds a slot.
+	slotTimer *time.Timer
+	// intervalBytes is what it has read in the slot's current interval.
+	intervalBytes int
+	isSlotExpired bool
+	// overflow is closed and replaced when bufferedBytes reaches maxConnectionBytes.
+	overflow chan struct{}
+}
+
+// meteredAddress lets a handler find its connection.
+type meteredAddress struct {
+	net.Addr
+	connection *MeteredConnection
+}
+
+func newMeteredConnection(connection net.Conn, inbound *InboundBudget, responses *ResponseBudget) *MeteredConnection {
+	metered := &MeteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{}), writeReceives: make(chan struct{}, maxReceiveCount)}
+	metered.unaryReceives, metered.streamReceives = make(chan struct{}, maxReceiveCount), make(chan struct{}, maxReceiveCount)
+	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
+	metered.outbound.budget = responses
+	// gRPC closes a connection whose read fails.
+	responses.AddConnection(&metered.outbound.account, func() { _ = connection.SetDeadline(time.Now()) })
+	return metered
+}
+
+// GetConnection returns the connection of a call to a Server.
+func GetConnection(ctx context.Context) *MeteredConnection {
+	remote, _ := peer.FromContext(ctx)
+	return remote.Addr.(meteredAddress).connection
+}
+
+// RemoteAddr implements net.Conn.
+func (connection *MeteredConnection) RemoteAddr() net.Addr {
+	return meteredAddress{connection.Conn.RemoteAddr(), connection}
+}
+
+// Close releases the connection's slot and charges.
+func (connection *MeteredConnection) Close() error {
+	connection.cancel()
+	connection.outbound.close()
+	connection.mutex.Lock()
+	connection.releaseSlot()
+	connection.setBufferedBytes(0)
+	connection.mutex.Unlock()
+	return connection.Conn.Close()
+}
+
+func (connection *MeteredConnection) Write(buffer []byte) (int, error) {
+	count, err := connection.Conn.Write(buffer)
+	connection.outbound.account.RecordProgress(count)
+	return count, err
+}
+
+func (connection *MeteredConnection) Read(buffer []byte) (int, error) {
+	count, err := connection.Conn.Read(buffer)
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.setBufferedBytes(connection.bufferedBytes + count); connection.bufferedBytes >= maxConnectionBytes {
+		close(connection.overflow)
+		connection.overflow, connection.bufferedBytes = make(chan struct{}), maxReceiveCount*pb.MaxMessageBytes
+	}
+	if connection.slotTimer != nil {
+		connection.intervalBytes += count
+	} else if connection.bufferedBytes > connection.inbound.getUnmeteredBytes() {
+		connection.mutex.Unlock()
+		slotError := connection.inbound.AcquireSlot(connection.lifetime, connection.user)
+		connection.mutex.Lock()
+		if slotError == nil {
+			connection.slotTimer, connection.intervalBytes, connection.isSlotExpired = time.AfterFunc(SlotInterval, connection.checkProgress), 0, false
+		}
+	}
+	return count, err
+}
+
+// setBufferedBytes is called under mutex.
+func (connection *MeteredConnection) setBufferedBytes(byteCount int) {
+	if connection.lifetime.Err() != nil {
+		byteCount = 0 // A read that ends after Close must leave no charge.
+	}
+	sharedBytes := min(byteCount, maxUnmeteredBytes)
+	connection.inbound.SharedBuffer.usedBytes.Add(int64(sharedBytes - connection.sharedBytes))
+	connection.bufferedBytes, connection.sharedBytes = byteCount, sharedBytes
+}
+
+// checkProgress takes the slot from a client that has stopped within a message, or whose estimate was wrong.
+func (connection *MeteredConnection) checkProgress() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.intervalBytes < MinSlotBytes {
+		connection.setBufferedBytes(0)
+		connection.releaseSlot()
+	} else if connection.slotTimer != nil {
+		connection.intervalBytes, connection.isSlotExpired = 0, true
+		connection.slotTimer.Reset(SlotInterval)
+	}
+}
+
+// ReleaseSlot is called under mutex.
+func (connection *MeteredConnection) releaseSlot() {
+	if connection.slotTimer != nil {
+		connection.slotTimer.Stop()
+		connection.slotTimer = nil
+		connection.inbound.ReleaseSlot()
+	}
+}
+
+// RecordMessage records that a message was decoded. It subtracts more than the framing, so that the
+// estimate recovers from the bytes of cancelled and refused calls.
+func (connection *MeteredConnection) RecordMessage(messageBytes int) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.setBufferedBytes(max(connection.bufferedBytes-messageBytes-messageBytes/16-1024, 0))
+	if connection.bufferedBytes <= maxUnmeteredBytes || connection.isSlotExpired {
+		connection.releaseSlot()
+	}
+}
+
+func (connection *MeteredConnection) getOverflow() <-chan struct{} {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return connection.overflow
+}
+
+// receiveUnary runs decode, which receives a unary request, when its turn comes.
+func (connection *MeteredConnection) receiveUnary(ctx context.Context, guard Method, decode func() error) error {
+	// Writes may cause an overflow while a small request waits briefly, so other methods fail only at the second.
+	semaphore, maxOverflowCount := connection.unaryReceives, 2
+	if guard.HasOwnReceiveQueue {
+		semaphore, maxOverflowCount = connection.writeReceives, 1
+	}
+	for range maxOverflowCount {
+		select {
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+			return decode()
+		case <-connection.getOverflow():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the connection's unfinished requests reach its limit of %d bytes", maxConnectionBytes)
+}
+
+// CountWaiters returns the number of connections that wait for a slot.
+func (inbound *InboundBudget) CountWaiters() int64 { return inbound.waiterCount.Load() }
+
+// CountUsedSlots returns the number of connections that hold a slot.
+func (inbound *InboundBudget) CountUsedSlots() int { return len(inbound.slots) }

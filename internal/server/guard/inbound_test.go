@@ -1,0 +1,41 @@
+package guard
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
+	const connectionCount, partBytes = 32, 32 << 10
+	inbound := newInboundBudget(16 << 20)
+	require.NoError(t, inbound.AcquireSlot(t.Context(), ""))
+	var readers sync.WaitGroup
+	var readBytes atomic.Int64
+	var connections []*MeteredConnection
+	for range connectionCount {
+		clientSocket, serverSocket := net.Pipe()
+		connection := newMeteredConnection(serverSocket, inbound, &ResponseBudget{})
+		connections = append(connections, connection)
+		readers.Go(func() {
+			count, _ := clientSocket.Write(make([]byte, 2*maxUnmeteredBytes)) // A pipe accepts only what is read.
+			readBytes.Add(int64(count))
+		})
+		readers.Go(func() {
+			for buffer, err := make([]byte, partBytes), error(nil); err == nil; {
+				_, err = connection.Read(buffer)
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return inbound.waiterCount.Load() == connectionCount }, time.Minute, time.Millisecond)
+	for _, connection := range connections {
+		require.NoError(t, connection.Close())
+	}
+	readers.Wait()
+	require.LessOrEqual(t, readBytes.Load(), inbound.SharedBuffer.LimitBytes+connectionCount*(MinUnmeteredBytes+2*partBytes))
+	require.Zero(t, inbound.SharedBuffer.usedBytes.Load())
+}
