@@ -18,6 +18,6 @@ each omission was corrected. Right-to-left keys are shown in byte order. A first
 which lack it; it is looked up for the erased purges whose deadline has passed.
 
 **Test:** `TestConsoleSaysWhichListsItCannotRead`, `TestConsoleShowsDistantSealsAndFindsPurgesAsItPrintsThem` and
-`TestConsoleFindsPurgesAndKeepsOverdueOnesVisible` in Chromium, and two tests in `internal/server/console_state_test.go`.
+`TestConsoleFindsPurgesAndKeepsOverdueOnesVisible` in Chromium, and two tests in `internal/server/console/state_test.go`.
 
 **Cost:** While the page is open, each refresh adds one confirmed read of the directory and up to 11 lookups; not measured.

@@ -15,4 +15,4 @@ on a node, which has room for 32.
 **What is left:** No fix was attempted, for lack of time. Semaphores per user and per node over all scopes, acquired last, would bound the
 calls. Calls for a shard without a leader would have to be exempt, and each user needs a share of the version scans.
 
-**Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server` shows the missing bound, not the delays.
+**Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server/guard` shows the missing bound, not the delays.

@@ -14,4 +14,4 @@ user's connections delay another user by two turns. It costs nothing.
 **What is left:** Those turns take a second each, and without TLS all callers are one user. A shorter time would close slow links that harm
 nobody, and receiving without a slot would leave the bytes outside every budget. Each 272 MiB of `--memory` adds a slot.
 
-**Tests:** `TestUsersTakeTurnsForSlots`, and the expected failure `TestStalledMessageDelaysNoOtherLargeMessage`, in `internal/server`.
+**Tests:** `TestUsersTakeTurnsForSlots`, and the expected failure `TestStalledMessageDelaysNoOtherLargeMessage`, in `internal/server/data`.

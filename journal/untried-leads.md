@@ -17,10 +17,10 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A replica that is installing a snapshot while another shard's loss is recorded starts Unproven. | `store/repair/data_loss.go` |
 | A learner is cancelled and restarted in a loop, if its shard's reported size is too low. | `placement/plan.go` |
 | `GetPurge` of an erased purge writes a row, so it fails while the directory takes no writes. | `purge/erasure_time.go` |
-| The addresses that restarted members have given never expire. | `server/member_addresses.go` |
+| The addresses that restarted members have given never expire. | `server/formation/member_addresses.go` |
 | The unit keeps systemd's default start limit, so five quick failures, as with a late volume, end its restarts. | `/packaging/tidemark.service` |
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
-| A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/inbound.go` |
+| A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/guard/inbound.go` |
 | A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_installer.go` |
 | A move that was stuck for eight minutes grew the directory to 22 MiB, and its calls timed out. Seen once. | `directory/` |
 | After repeated pauses of one leader, purges of two shards get `CUTOFF_TIMEOUT` for over 1.5 s. Seen on a busy machine, also at `c2d327b`. | `coordinator/cutoff.go` |
