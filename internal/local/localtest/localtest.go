@@ -71,15 +71,21 @@ func StartCluster(t testing.TB, options local.Options) *local.Cluster {
 	t.Cleanup(func() {
 		require.NoError(t, cluster.Kill())
 		require.NoError(t, cluster.RemoveWitnesses())
-		for _, node := range cluster.Nodes {
-			const tailBytes = 4096
-			content, _ := os.ReadFile(node.LogPath)
-			if bytes.Contains(content, []byte("DATA RACE")) || bytes.Contains(content, []byte("\ngoroutine ")) {
-				t.Errorf("node %d crashed or has a data race:\n%s", node.ID, content)
-			} else if t.Failed() {
-				t.Logf("end of the log of node %d:\n%s", node.ID, content[max(0, len(content)-tailBytes):])
-			}
-		}
+		CheckLogs(t, cluster)
 	})
 	return cluster
+}
+
+// CheckLogs fails the test if a node has crashed or has a data race. After any failure, it prints the end of each log.
+func CheckLogs(t testing.TB, cluster *local.Cluster) {
+	t.Helper()
+	for _, node := range cluster.Nodes {
+		const tailBytes = 4096
+		content, _ := os.ReadFile(node.LogPath)
+		if bytes.Contains(content, []byte("DATA RACE")) || bytes.Contains(content, []byte("\ngoroutine ")) {
+			t.Errorf("node %d crashed or has a data race:\n%s", node.ID, content)
+		} else if t.Failed() {
+			t.Logf("end of the log of node %d:\n%s", node.ID, content[max(0, len(content)-tailBytes):])
+		}
+	}
 }
