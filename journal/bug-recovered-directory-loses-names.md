@@ -30,4 +30,5 @@ under any hold that row outlived the rerun's receipt, because partial expiry did
 
 **Since a recovery [founds a successor](recovery-successors.md).** Until `recover finish`, an unknown name needs an explicit cutoff, and may have no seal, puts or point deletes. That also
 keeps a lost name from taking a default cutoff for other spans. What is left needs an operator who finishes the recovery although such a purge will be rerun.
-`TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal.
+`TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal. A lost name still accepts a purge of other spans,
+with an explicit cutoff or after `recover finish`, because its fingerprint is lost too.

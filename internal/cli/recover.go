@@ -39,7 +39,9 @@ Check 'tidemark role list', 'hold list' and 'purge settings' at once afterwards:
 const finishStatement = `By finishing the recovery, you state that:
   1. Every disk that is not in cluster %d, with its copies, is wiped or destroyed. Purges can then be reported as erased.
   2. Each named purge that may have begun before the recovery was rerun with its first cutoff, or will never be rerun.
-     An unknown name then takes a new cutoff.`
+     An unknown name then takes a new cutoff.
+  3. Each recent 'purge undo' or 'import --undo' that began before the recovery was repeated.
+     Otherwise its purge can be reported as erased while the restored rows exist.`
 
 const (
 	// nodeStartTimeout bounds the whole command's wait for nodes that read their files.
@@ -178,6 +180,9 @@ func (app *app) recoverCluster(ctx context.Context, isConfirmed bool) error {
 		}
 	case survey.HasResumed:
 		app.printProgress("Completed the interrupted recovery that founded cluster %d.", cluster.ClusterId)
+		if needsRecovery(cluster, survey.Preview) {
+			app.printProgress("That cluster needs a recovery too. Start its missing nodes, or run 'tidemark recover' again.")
+		}
 	default:
 		app.printProgress("No shard waits for recovery, so nothing was changed.")
 	}

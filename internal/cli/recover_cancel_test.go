@@ -84,3 +84,16 @@ func TestRestartingNodeDoesNotCountAsMissing(t *testing.T) {
 	defer server.Stop()
 	commandRunner{t, []string{"--endpoints", listener.Addr().String()}}.requireExit(exitSuccess, "recover", "cancel", "--timeout", "2m")
 }
+
+func TestRecoveryWhoseMemberIsLostAsksForAnother(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{})
+	runner := newCommandRunner(t, cluster)
+	runner.requireExit(exitSuccess, "put", "key", "value")
+	killFirstPlanHolder(t, cluster.Nodes...)
+	require.NoError(t, cluster.Nodes[4].Kill())
+	startProcesses(t, cluster, cluster.Nodes[0])
+	require.Contains(t, runner.requireExit(exitUnavailable, "recover", "--yes", "--timeout", "15s").stderr, "needs a recovery too")
+	require.NotEqualValues(t, interruptedSuccessorID, runRecovery(runner))
+	require.Equal(t, []string{"key=value"}, runner.readRows("get", "key"))
+}
