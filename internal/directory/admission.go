@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/store"
@@ -33,7 +34,7 @@ type admissionState struct {
 func (directory *Directory) IsNodeRemoved() bool { return directory.admission.isRemoved.Load() }
 
 func (directory *Directory) observeOwnRecord(record *directorypb.NodeRecord) {
-	if IsRemoved(record) {
+	if catalog.IsRemoved(record) {
 		directory.admission.isRemoved.Store(true)
 	}
 }
@@ -86,7 +87,7 @@ func (directory *Directory) GetConfirmedDescriptor(shardID identity.ShardID) *pb
 	if !directory.admission.hasCurrentCatalog {
 		return nil
 	}
-	return directory.catalog.getShard(shardID)
+	return directory.catalog.GetShard(shardID)
 }
 
 // checkNewReplica reports why the node must not create the replica added.
@@ -99,7 +100,7 @@ func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 		return nil
 	case !isLearner && added.IsSkippedChild: // The parent's log would have created it without asking.
 		return nil
-	case isLearner && !IsActive(directory.GetNode(node)):
+	case isLearner && !catalog.IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)
 	case admission.hasCurrentCatalog:
 		return nil
@@ -112,7 +113,7 @@ func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 // cancelObsoleteMove removes a learner that its node would refuse from a shard that this node leads.
 func (directory *Directory) cancelObsoleteMove(leader store.ReplicaInfo) {
 	for _, member := range leader.Descriptor.Replicas {
-		if member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER && !IsActive(directory.GetNode(member.GetNode())) {
+		if member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER && !catalog.IsActive(directory.GetNode(member.GetNode())) {
 			directory.options.Store.CancelMove(leader.Descriptor.GetShardID())
 		}
 	}
@@ -120,8 +121,8 @@ func (directory *Directory) cancelObsoleteMove(leader store.ReplicaInfo) {
 
 // hasLearnedRemoval reports whether node is removed, and made its latest report after it learned that.
 func (service *service) hasLearnedRemoval(node identity.NodeID) bool {
-	record := service.catalog.records.get(getRecordKey(&directorypb.Record{Node: service.catalog.getNode(node)}))
-	return IsRemoved(record.Node) && service.nodes[node].recordSequence >= record.Sequence
+	record := service.catalog.Get(catalog.GetKey(&directorypb.Record{Node: service.catalog.GetNode(node)}))
+	return catalog.IsRemoved(record.Node) && service.nodes[node].recordSequence >= record.Sequence
 }
 
 // logNodeState logs the node's state if it differs from the last one, which is initially ACTIVE.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -76,8 +77,8 @@ func (directory *Directory) findAgentPath(node identity.NodeID, done func(firstH
 // drawRelays returns random nodes other than this one and target.
 func (directory *Directory) drawRelays(target identity.NodeID) []identity.NodeID {
 	options := &directory.options
-	nodes := slices.DeleteFunc(slices.Clone(directory.catalog.nodeIDs), func(node identity.NodeID) bool {
-		return node == options.NodeID || node == target || IsRemoved(directory.GetNode(node)) || !options.Liveness.IsLive(node)
+	nodes := slices.DeleteFunc(slices.Clone(directory.catalog.GetNodeIDs()), func(node identity.NodeID) bool {
+		return node == options.NodeID || node == target || catalog.IsRemoved(directory.GetNode(node)) || !options.Liveness.IsLive(node)
 	})
 	options.Random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
 	return nodes[:min(len(nodes), relayCandidateCount)]

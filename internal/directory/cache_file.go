@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
@@ -52,20 +53,20 @@ func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, see
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
 		return false, err
 	}
-	records := newCatalog()
+	records := catalog.New()
 	for _, record := range cached.Records {
-		records.put(record)
+		records.Put(record)
 	}
 	hasOtherVoter := func(descriptor *pb.ShardDescriptor) bool {
 		return slices.ContainsFunc(descriptor.GetReplicas(), func(member *pb.ReplicaDescriptor) bool {
-			return member.GetNode() != self && member.IsVoter() && !IsRemoved(records.getNode(member.GetNode()))
+			return member.GetNode() != self && member.IsVoter() && !catalog.IsRemoved(records.GetNode(member.GetNode()))
 		})
 	}
-	if len(records.shardIDs) == 0 {
+	if len(records.GetShardIDs()) == 0 {
 		return hasOtherVoter(seed.GetRoute().GetShard()), nil
 	}
-	return !slices.ContainsFunc(records.shardIDs, func(id identity.ShardID) bool {
-		return records.getShard(id).FindReplica(self) != nil && !hasOtherVoter(records.getShard(id))
+	return !slices.ContainsFunc(records.GetShardIDs(), func(id identity.ShardID) bool {
+		return records.GetShard(id).FindReplica(self) != nil && !hasOtherVoter(records.GetShard(id))
 	}), nil
 }
 
@@ -115,7 +116,7 @@ func (file *cacheFile) startWrite() {
 		return
 	}
 	directory := file.directory
-	contents := &directorypb.CacheFile{Sequence: directory.sequence, Records: slices.Collect(directory.catalog.records.listFrom(0))}
+	contents := &directorypb.CacheFile{Sequence: directory.sequence, Records: directory.catalog.ListRecords()}
 	file.isWriting, file.clusterVersion = true, directory.GetClusterVersion()
 	waiters := file.waiters
 	file.waiters = nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 )
@@ -16,7 +17,7 @@ import (
 func (service *service) checkSpareNodes(transaction *transaction, id identity.NodeID) *pb.Error {
 	spareBytes := map[identity.NodeID]uint64{}
 	for _, node := range transaction.listNodes() {
-		if summary := service.getSummary(identity.NodeID(node.Id)); IsActive(node) && summary != nil && identity.NodeID(node.Id) != id {
+		if summary := service.getSummary(identity.NodeID(node.Id)); catalog.IsActive(node) && summary != nil && identity.NodeID(node.Id) != id {
 			spareBytes[identity.NodeID(node.Id)] = summary.DiskSpareBytes
 			if summary.DiskTotalBytes == 0 { // It has just started, and has not measured its disk.
 				spareBytes[identity.NodeID(node.Id)] = math.MaxUint64
@@ -24,11 +25,11 @@ func (service *service) checkSpareNodes(transaction *transaction, id identity.No
 		}
 	}
 	receivers := slices.Sorted(maps.Keys(spareBytes))
-	for _, shardID := range service.catalog.shardIDs {
-		voters, shardBytes := placement.GetVoters(service.catalog.getShard(shardID)), service.usages[shardID].GetBytes()
+	for _, shardID := range service.catalog.GetShardIDs() {
+		voters, shardBytes := placement.GetVoters(service.catalog.GetShard(shardID)), service.usages[shardID].GetBytes()
 		var candidates []identity.NodeID
 		for _, voter := range voters {
-			if voter != id && IsActive(transaction.getNode(voter)) {
+			if voter != id && catalog.IsActive(transaction.getNode(voter)) {
 				continue
 			}
 			if candidates == nil {

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
@@ -75,7 +76,7 @@ type Stats struct {
 type Directory struct {
 	options Options
 	// catalog has every record up to sequence, and possibly founding records, whose sequence is zero.
-	catalog  *catalog
+	catalog  *catalog.Catalog
 	sequence uint64
 	// hints holds the leaders that the current service has announced.
 	hints map[identity.ShardID]*directorypb.LeaderHint
@@ -107,7 +108,7 @@ func Open(options Options) (*Directory, error) {
 	options.Tuning = options.Tuning.applyDefaults()
 	directory := &Directory{
 		options:       options,
-		catalog:       newCatalog(),
+		catalog:       catalog.New(),
 		hints:         map[identity.ShardID]*directorypb.LeaderHint{},
 		seedAddresses: map[identity.NodeID]string{},
 		watchers:      map[string][]func([]byte){},
@@ -125,14 +126,14 @@ func Open(options Options) (*Directory, error) {
 		return nil, err
 	}
 	if cached == nil && options.Founding != nil {
-		cached = &directorypb.CacheFile{Records: makeFoundingRecords(options.Founding)}
+		cached = &directorypb.CacheFile{Records: catalog.MakeFoundingRecords(options.Founding)}
 		if err := directory.cacheFile.write(cached); err != nil {
 			return nil, err
 		}
 	}
 	directory.sequence = cached.GetSequence()
 	for _, record := range cached.GetRecords() {
-		directory.catalog.put(record)
+		directory.catalog.Put(record)
 		directory.publishLocation(record)
 	}
 	if err := directory.checkMembership(); err != nil {
@@ -145,7 +146,7 @@ func Open(options Options) (*Directory, error) {
 	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.SetReplicaAdmission(directory.checkNewReplica)
-	options.Store.SetDescriptorLookup(func(shardID identity.ShardID) *pb.ShardDescriptor { return directory.catalog.getShard(shardID) })
+	options.Store.SetDescriptorLookup(func(shardID identity.ShardID) *pb.ShardDescriptor { return directory.catalog.GetShard(shardID) })
 	options.Store.Timestamps.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{
 		OnRoute:          directory.observeLocalRoute,
@@ -164,7 +165,7 @@ func (directory *Directory) ObserveSeed(seed *Seed) {
 	for _, address := range seed.GetAddresses() {
 		// The catalog's address stands while the service confirms it.
 		node := identity.NodeID(address.NodeId)
-		if directory.catalog.getNode(node) == nil || directory.reporter.hasFailed {
+		if directory.catalog.GetNode(node) == nil || directory.reporter.hasFailed {
 			directory.seedAddresses[node] = address.Address
 			directory.options.Transport.SetAddress(node, address.Address)
 		}
@@ -188,7 +189,7 @@ func (directory *Directory) GetAddress(node identity.NodeID) string {
 	if node == directory.options.NodeID {
 		return directory.options.Address
 	}
-	if record := directory.catalog.getNode(node); record.GetAddress() != "" {
+	if record := directory.catalog.GetNode(node); record.GetAddress() != "" {
 		return record.Address
 	}
 	return directory.seedAddresses[node]
@@ -196,17 +197,17 @@ func (directory *Directory) GetAddress(node identity.NodeID) string {
 
 // GetNode returns the immutable record of node, or nil.
 func (directory *Directory) GetNode(node identity.NodeID) *directorypb.NodeRecord {
-	return directory.catalog.getNode(node)
+	return directory.catalog.GetNode(node)
 }
 
 // ListNodes returns the immutable records of all nodes in ID order, removed ones included.
 func (directory *Directory) ListNodes() []*directorypb.NodeRecord {
-	return directory.catalog.listNodes()
+	return directory.catalog.ListNodes()
 }
 
 // GetRoute returns the newest known route of a shard, or nil.
 func (directory *Directory) GetRoute(shardID identity.ShardID) *pb.Route {
-	descriptor := directory.catalog.getShard(shardID)
+	descriptor := directory.catalog.GetShard(shardID)
 	if descriptor == nil {
 		return nil
 	}
@@ -227,7 +228,7 @@ func (directory *Directory) IsLeader() bool { return directory.service != nil }
 
 // GetClusterVersion returns the finalized cluster version.
 func (directory *Directory) GetClusterVersion() uint32 {
-	return max(directory.catalog.getCluster().GetVersion(), initialVersion)
+	return max(directory.catalog.GetCluster().GetVersion(), catalog.InitialVersion)
 }
 
 // GetErasedThrough returns a timestamp such that no file on any node holds a version that is
@@ -247,7 +248,7 @@ func (directory *Directory) GetStats() Stats {
 
 // applyRecord adds a record from the change feed.
 func (directory *Directory) applyRecord(record *directorypb.Record) {
-	directory.catalog.put(record)
+	directory.catalog.Put(record)
 	directory.sequence = record.Sequence
 	directory.observeRecord(record)
 }
@@ -258,7 +259,7 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 	switch {
 	case record.Shard != nil:
 		directory.options.Store.ObserveDescriptor(record.Shard)
-		delay := getRouteWriteDelay(len(directory.catalog.shardIDs))
+		delay := getRouteWriteDelay(len(directory.catalog.GetShardIDs()))
 		if record.Shard.GetShardID() == identity.DirectoryShardID { // After a restart, only the cache may prove a replica of it removed.
 			delay = 0
 		}
@@ -268,7 +269,7 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 			watcher(record.Setting.Value)
 		}
 		if record.Setting.Name == security.RolesSetting { // No process trusts the saved roles, and they may change many times a second.
-			directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.shardIDs)))
+			directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.GetShardIDs())))
 		} else {
 			directory.cacheFile.scheduleWrite(0)
 		}
@@ -298,7 +299,7 @@ func (directory *Directory) publishAddress(node *directorypb.NodeRecord) {
 // publishShard combines a shard's descriptor and leader hint, which arrive in either order.
 func (directory *Directory) publishShard(shardID identity.ShardID) {
 	hint := directory.hints[shardID]
-	directory.publishRoute(&pb.Route{Shard: directory.catalog.getShard(shardID), LeaderNodeId: hint.GetNodeId(), Term: hint.GetTerm()})
+	directory.publishRoute(&pb.Route{Shard: directory.catalog.GetShard(shardID), LeaderNodeId: hint.GetNodeId(), Term: hint.GetTerm()})
 }
 
 func (directory *Directory) publishRoute(route *pb.Route) {
@@ -314,8 +315,8 @@ func (directory *Directory) getRoutingCache(shardID identity.ShardID) *routing.C
 
 // listExpectedNodes returns the nodes that should run.
 func (directory *Directory) listExpectedNodes() []identity.NodeID {
-	isRemoved := func(node identity.NodeID) bool { return IsRemoved(directory.GetNode(node)) }
-	return slices.DeleteFunc(slices.Clone(directory.catalog.nodeIDs), isRemoved)
+	isRemoved := func(node identity.NodeID) bool { return catalog.IsRemoved(directory.GetNode(node)) }
+	return slices.DeleteFunc(slices.Clone(directory.catalog.GetNodeIDs()), isRemoved)
 }
 
 // applyClusterState acts on the cluster version and on this node's own record.
@@ -329,8 +330,8 @@ func (directory *Directory) applyClusterState() {
 	directory.logNodeState()
 	directory.observeOwnRecord(directory.GetNode(directory.options.NodeID))
 	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
-	directory.options.Store.SetReportedErasedThrough(directory.catalog.getCluster().GetWatermarkMap().Base)
-	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
+	directory.options.Store.SetReportedErasedThrough(directory.catalog.GetCluster().GetWatermarkMap().Base)
+	directory.options.Liveness.SetDraining(directory.isDraining || !catalog.IsActive(directory.GetNode(directory.options.NodeID)))
 }
 
 func (directory *Directory) checkMembership() error {
@@ -343,14 +344,4 @@ func (directory *Directory) checkMembership() error {
 			"delete %s, and start the node again to join with a new ID", options.NodeID, options.DataDirectory)
 	}
 	return nil
-}
-
-// IsActive reports whether a node may hold replicas.
-func IsActive(node *directorypb.NodeRecord) bool {
-	return node.GetState() == pb.NodeState_NODE_STATE_ACTIVE
-}
-
-// IsRemoved reports whether a node is no longer expected to run.
-func IsRemoved(node *directorypb.NodeRecord) bool {
-	return node.GetState() >= pb.NodeState_NODE_STATE_DECOMMISSIONED
 }

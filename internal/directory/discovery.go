@@ -22,7 +22,7 @@ func (directory *Directory) ObservePeer(node identity.NodeID) {
 
 // listKnownNodes returns the nodes that may know where the directory is, some of them repeatedly.
 func (directory *Directory) listKnownNodes() []identity.NodeID {
-	return slices.Concat(directory.catalog.nodeIDs, directory.observedPeers)
+	return slices.Concat(directory.catalog.GetNodeIDs(), directory.observedPeers)
 }
 
 // notifySilentNodes periodically tells the nodes that do not report where the service is.
@@ -32,8 +32,8 @@ func (service *service) notifySilentNodes() {
 	}
 	service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
 	seed := service.directory.GetSeed()
-	for _, node := range service.catalog.nodeIDs {
-		if record := service.catalog.getNode(node); service.getSummary(node) == nil && !record.IsErased {
+	for _, node := range service.catalog.GetNodeIDs() {
+		if record := service.catalog.GetNode(node); service.getSummary(node) == nil && !record.IsErased {
 			seedMethod.Notify(service.options.Endpoint, node, seed)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/security"
 )
@@ -146,7 +147,7 @@ func (service *service) submitJob(change *Change, start func() *directorypb.Serv
 }
 
 func (transaction *transaction) checkRoles(fence *pb.Fence) *pb.Error {
-	if fence.RolesSequence == 0 || transaction.get(getSettingKey(security.RolesSetting)).GetSequence() <= fence.RolesSequence {
+	if fence.RolesSequence == 0 || transaction.get(catalog.GetSettingKey(security.RolesSetting)).GetSequence() <= fence.RolesSequence {
 		return nil
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the roles have changed since the call was authorized")
@@ -160,7 +161,7 @@ func (transaction *transaction) checkChange(change *Change) *directorypb.Service
 	if isRolesCheck(fence) {
 		return &directorypb.ServiceResponse{Error: transaction.checkRoles(fence)}
 	}
-	log := transaction.get(recordKey{kind: kindFences}).GetFences()
+	log := transaction.get(catalog.GetFencesKey()).GetFences()
 	objectHash, barrierHash, isBehindBarrier := xxhash.Sum64String(change.Object), xxhash.Sum64String(change.BarrierObject), false
 	for index, token := range log.GetTokens() {
 		switch hash := log.ObjectHashes[index]; {
@@ -188,7 +189,7 @@ func (transaction *transaction) checkChange(change *Change) *directorypb.Service
 }
 
 func (transaction *transaction) recordChange(change *Change) {
-	fence, key := change.GetFence(), recordKey{kind: kindFences}
+	fence, key := change.GetFence(), catalog.GetFencesKey()
 	if fence == nil || isRolesCheck(fence) {
 		return
 	}

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,22 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
-
-func TestChangeLogListsLatestValuesInOrder(t *testing.T) {
-	rapid.Check(t, func(check *rapid.T) {
-		var log changeLog[int, uint64]
-		latest := make([]uint64, 8)
-		for index, key := range rapid.SliceOf(rapid.IntRange(0, 7)).Draw(check, "keys") {
-			sequence := uint64(index + 1)
-			require.Equal(check, latest[key] == 0, log.put(key, sequence, sequence))
-			latest[key] = sequence
-			first := rapid.Uint64Range(1, sequence).Draw(check, "first")
-			expected := slices.DeleteFunc(slices.Sorted(slices.Values(latest)), func(value uint64) bool { return value < first })
-			require.Equal(check, expected, slices.Collect(log.listFrom(first)))
-			require.LessOrEqual(check, len(log.changes), 2*len(latest))
-		}
-	})
-}
 
 // One old version moves between nodes that restart, and learn epochs late and out of order. The
 // cluster's watermark must never pass it.

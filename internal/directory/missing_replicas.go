@@ -12,8 +12,8 @@ import (
 
 // ListMissingReplicas returns the recorded shards of which this node is a voter without a running replica.
 func (directory *Directory) ListMissingReplicas() (missing []*pb.ShardDescriptor) {
-	for _, shardID := range directory.catalog.shardIDs {
-		descriptor := directory.catalog.getShard(shardID)
+	for _, shardID := range directory.catalog.GetShardIDs() {
+		descriptor := directory.catalog.GetShard(shardID)
 		if own := descriptor.FindReplica(directory.options.NodeID); own.IsVoter() && directory.options.Store.LacksReplica(shardID, own.GetReplicaID()) {
 			missing = append(missing, descriptor)
 		}
@@ -31,7 +31,7 @@ func (directory *Directory) checkMissingReplicas() error {
 	}
 	replicas := directory.options.Store.ListReplicas()
 	for _, parent := range replicas {
-		recorded, end := directory.catalog.getShard(parent.Descriptor.GetShardID()), parent.Descriptor.End
+		recorded, end := directory.catalog.GetShard(parent.Descriptor.GetShardID()), parent.Descriptor.End
 		hasSplit := recorded != nil && recorded.Generation < parent.Descriptor.Generation && !bytes.Equal(recorded.End, end)
 		if hasSplit && !slices.ContainsFunc(replicas, func(child store.ReplicaInfo) bool { return bytes.Equal(child.Descriptor.Start, end) }) {
 			return fmt.Errorf("shard %d has split, and the node waits for the directory to name the new shard's voters", recorded.Id)

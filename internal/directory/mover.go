@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -92,12 +93,12 @@ func (mover *mover) makeTopology() *placement.Topology {
 	for _, node := range slices.Concat(mover.copysets...) {
 		isMember[node] = true
 	}
-	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
-	for index, id := range mover.catalog.nodeIDs {
-		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
+	nodes := make([]placement.Node, len(mover.catalog.GetNodeIDs()))
+	for index, id := range mover.catalog.GetNodeIDs() {
+		record, summary := mover.catalog.GetNode(id), mover.getSummary(id)
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
-			IsLeaving: !IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
+			IsLeaving: !catalog.IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
 			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
 		}
 		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
@@ -108,7 +109,7 @@ func (mover *mover) makeTopology() *placement.Topology {
 }
 
 func (mover *mover) getLeader(shardID identity.ShardID) identity.NodeID {
-	return identity.NodeID(mover.hints.get(shardID).GetNodeId())
+	return identity.NodeID(mover.hints.Get(shardID).GetNodeId())
 }
 
 func (mover *mover) isTarget(node identity.NodeID) bool {
@@ -124,20 +125,20 @@ func (mover *mover) startPlan(now time.Duration) {
 	mover.topology = mover.makeTopology()
 	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
 	input := placement.Input{
-		Topology: mover.topology, Copysets: mover.copysets, Shards: make([]placement.Shard, len(mover.catalog.shardIDs)),
+		Topology: mover.topology, Copysets: mover.copysets, Shards: make([]placement.Shard, len(mover.catalog.GetShardIDs())),
 		CanBalance: !mover.options.Tuning.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
-	for index, shardID := range mover.catalog.shardIDs {
+	for index, shardID := range mover.catalog.GetShardIDs() {
 		usage := mover.usages[shardID]
 		_, isPinned := mover.pins[shardID]
 		input.Shards[index] = placement.Shard{
-			Descriptor: mover.catalog.getShard(shardID), Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
+			Descriptor: mover.catalog.GetShard(shardID), Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
 			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned,
 		}
 	}
 	job := mover.preSplit
 	if job.isRunning() {
-		input.PreSplit, job.sequence = job.assignment, mover.catalog.records.getLastSequence()
+		input.PreSplit, job.sequence = job.assignment, mover.catalog.GetLastSequence()
 	}
 	mover.isPlanning = true
 	mover.options.Executor.Submit(env.TaskBackground, func() {
@@ -161,7 +162,7 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 	now := mover.options.Loop.GetMonotonicTime()
 	mover.isPlanning, mover.nextPlanTime = false, now+idlePlanInterval
 	mover.storeCopysets(plan.Copysets)
-	mover.history.RecordPlan(plan, len(mover.catalog.nodeIDs), now)
+	mover.history.RecordPlan(plan, len(mover.catalog.GetNodeIDs()), now)
 	if !plan.NeedsBalancing {
 		mover.balancedTime = now
 	}
@@ -172,7 +173,7 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 		shardID := move.Descriptor.GetShardID()
 		if move.Target == nil {
 			delete(mover.moves, shardID)
-		} else if mover.catalog.getShard(shardID) == move.Descriptor && mover.moves[shardID] == nil {
+		} else if mover.catalog.GetShard(shardID) == move.Descriptor && mover.moves[shardID] == nil {
 			mover.startMove(shardID, move.Target)
 		}
 	}
@@ -182,7 +183,7 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 }
 
 func (mover *mover) startMove(shardID identity.ShardID, target placement.Copyset) {
-	mover.options.Logger.Info("moving shard", "shard", shardID, "from", placement.GetVoters(mover.catalog.getShard(shardID)), "to", target)
+	mover.options.Logger.Info("moving shard", "shard", shardID, "from", placement.GetVoters(mover.catalog.GetShard(shardID)), "to", target)
 	mover.directory.stats.StartedMoveCount++
 	mover.moves[shardID] = target
 	mover.advanceMove(shardID)
@@ -194,7 +195,7 @@ func (mover *mover) advanceMove(shardID identity.ShardID) {
 	if target == nil {
 		return
 	}
-	descriptor := mover.catalog.getShard(shardID)
+	descriptor := mover.catalog.GetShard(shardID)
 	for _, replica := range descriptor.Replicas {
 		isDeadLearner := !replica.IsVoter() && !mover.topology.GetNode(replica.GetNode()).IsLive
 		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER && !isDeadLearner {
@@ -230,9 +231,9 @@ func (mover *mover) sendOrder(descriptor *pb.ShardDescriptor, order *directorypb
 
 func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 	shardID, from, to := identity.ShardID(request.ShardId), identity.NodeID(request.FromNodeId), identity.NodeID(request.ToNodeId)
-	descriptor := mover.catalog.getShard(shardID)
+	descriptor := mover.catalog.GetShard(shardID)
 	if descriptor == nil {
-		return mover.catalog.newMissingShardError(shardID)
+		return mover.catalog.NewMissingShardError(shardID)
 	}
 	mover.topology = mover.makeTopology()
 	voters := placement.GetVoters(descriptor)
@@ -283,7 +284,7 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 
 // loadCopysets continues with the copysets of the previous service.
 func (mover *mover) loadCopysets() {
-	record := mover.catalog.records.get(recordKey{kind: kindCopysets})
+	record := mover.catalog.Get(catalog.GetCopysetsKey())
 	for _, stored := range record.GetCopysets().GetCopysets() {
 		var copyset placement.Copyset
 		for _, node := range stored.NodeIds {

@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -60,12 +61,12 @@ func (service *service) needsReplacement(id identity.NodeID, hasLostCopysets boo
 		return false
 	}
 	otherCount, hasHealthyNeighbor := 0, false
-	for _, other := range service.catalog.nodeIDs {
-		record, faults := service.catalog.getNode(other), service.nodes[other].faults
+	for _, other := range service.catalog.GetNodeIDs() {
+		record, faults := service.catalog.GetNode(other), service.nodes[other].faults
 		isFaulty := now < faults.endTime && faults.lastTime > faults.firstTime
-		if other != id && IsActive(record) && service.getSummary(other) != nil && !isFaulty {
+		if other != id && catalog.IsActive(record) && service.getSummary(other) != nil && !isFaulty {
 			otherCount++
-			hasHealthyNeighbor = hasHealthyNeighbor || record.Zone == service.catalog.getNode(id).Zone
+			hasHealthyNeighbor = hasHealthyNeighbor || record.Zone == service.catalog.GetNode(id).Zone
 		}
 	}
 	// A zone whose nodes are all slow is distant, and its replicas still protect against the loss of another.

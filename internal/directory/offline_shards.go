@@ -14,8 +14,8 @@ func (directory *Directory) CountOfflineShards() (count int) {
 		return 0
 	}
 	oldestReportTime := directory.options.Loop.GetMonotonicTime() - service.getReportTimeout()
-	for _, shardID := range directory.catalog.shardIDs {
-		if !slices.ContainsFunc(directory.catalog.getShard(shardID).Replicas, func(replica *pb.ReplicaDescriptor) bool {
+	for _, shardID := range directory.catalog.GetShardIDs() {
+		if !slices.ContainsFunc(directory.catalog.GetShard(shardID).Replicas, func(replica *pb.ReplicaDescriptor) bool {
 			node := service.nodes[replica.GetNode()]
 			return node == nil || node.reportTime >= oldestReportTime
 		}) {

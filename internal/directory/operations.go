@@ -94,7 +94,7 @@ func (directory *Directory) ListNodeStatuses(done func([]NodeStatus)) {
 	}
 	directory.callService(&directorypb.ServiceRequest{ListSummaries: true}, summaryTimeout, func(response *directorypb.ServiceResponse) {
 		if response.Error != nil {
-			directory.collectSummaries(directory.catalog.nodeIDs, finish)
+			directory.collectSummaries(directory.catalog.GetNodeIDs(), finish)
 			return
 		}
 		summaries := map[identity.NodeID]*directorypb.NodeSummary{}
@@ -123,7 +123,7 @@ func (directory *Directory) collectSummaries(nodes []identity.NodeID, done func(
 
 // CountReplicas returns the number of shards that have a replica on each node.
 func (directory *Directory) CountReplicas() map[identity.NodeID]int {
-	return directory.catalog.countReplicas()
+	return directory.catalog.CountReplicas()
 }
 
 // ListShards describes the directory shard, then the data shards in key order. Sizes and rates
@@ -166,7 +166,7 @@ func (directory *Directory) TransferLeader(request *pb.TransferLeaderRequest, do
 	directory.SyncRecords(func(*pb.Error) {
 		route := directory.GetRoute(shardID)
 		if route == nil {
-			done(directory.catalog.newMissingShardError(shardID))
+			done(directory.catalog.NewMissingShardError(shardID))
 			return
 		}
 		if !route.Shard.FindReplica(node).IsVoter() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -86,7 +87,7 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 				directory.executeOrder(&directorypb.ShardOrder{ShardId: order.ShardId, Generation: order.Generation, LeaderNodeId: order.LeaderNodeId}, done)
 			}
 		})
-	case order.AddNodeId != 0 && !IsActive(directory.GetNode(identity.NodeID(order.AddNodeId))):
+	case order.AddNodeId != 0 && !catalog.IsActive(directory.GetNode(identity.NodeID(order.AddNodeId))):
 		done(newInvalidError("node %d is not active, and cannot receive a replica", order.AddNodeId))
 	case order.AddNodeId != 0:
 		options.Store.AddReplica(shardID, order.Generation, identity.NodeID(order.AddNodeId), identity.ReplicaID(order.ReplacesId), done)

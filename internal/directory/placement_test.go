@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 )
@@ -267,7 +268,7 @@ func TestMovesDoNotDelayWrites(t *testing.T) {
 		require.Nil(t, cluster.setNodeState(target.id, pb.NodeState_NODE_STATE_DECOMMISSIONING))
 	}
 	cluster.waitUntil("the nodes are removed", time.Minute, func() bool {
-		return !slices.ContainsFunc(cluster.nodes[6:], func(target *testNode) bool { return !directory.IsRemoved(via.Directory.GetNode(target.id)) })
+		return !slices.ContainsFunc(cluster.nodes[6:], func(target *testNode) bool { return !catalog.IsRemoved(via.Directory.GetNode(target.id)) })
 	})
 	require.Less(t, longestDelay, 100*time.Millisecond)
 }

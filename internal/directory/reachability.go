@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -42,7 +43,7 @@ func (service *service) checkAddress(node identity.NodeID, address string) {
 // CheckReadiness reports why, according to the directory, clients should not use this node.
 func (directory *Directory) CheckReadiness() error {
 	switch reporter, node := directory.reporter, directory.options.NodeID; {
-	case IsRemoved(directory.GetNode(node)):
+	case catalog.IsRemoved(directory.GetNode(node)):
 		return fmt.Errorf("node %d is decommissioned; it can join again with an empty data directory", node)
 	case reporter.addressFailure != "":
 		return errors.New(reporter.addressFailure)

@@ -25,8 +25,8 @@ func ReadVoterCounts(fileSystem env.FS, dataDirectory string) map[identity.Shard
 // listDescriptors returns the recorded descriptors and that of the directory shard, which is known before the first report.
 func (service *service) listDescriptors() []*pb.ShardDescriptor {
 	descriptors := []*pb.ShardDescriptor{service.options.Store.GetRoute(identity.DirectoryShardID).GetShard()}
-	for _, shardID := range service.catalog.shardIDs {
-		descriptors = append(descriptors, service.catalog.getShard(shardID))
+	for _, shardID := range service.catalog.GetShardIDs() {
+		descriptors = append(descriptors, service.catalog.GetShard(shardID))
 	}
 	return descriptors
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -51,12 +52,12 @@ func newReporter(directory *Directory) *reporter {
 }
 
 func (reporter *reporter) runTick() {
-	interval := getReportInterval(len(reporter.catalog.nodeIDs))
+	interval := getReportInterval(len(reporter.catalog.GetNodeIDs()))
 	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
 
 	for _, id := range reporter.options.Store.Repair.ListCorruptShards() { // They may know no peer that could remove them.
-		if newest := reporter.catalog.getShard(id); newest != nil {
+		if newest := reporter.catalog.GetShard(id); newest != nil {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
 	}
@@ -65,7 +66,7 @@ func (reporter *reporter) runTick() {
 	reporter.measuredLeaders = nil
 	for _, replica := range replicas {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
-		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
+		if newest := reporter.catalog.GetShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
 			reporter.options.Store.ObserveDescriptor(newest)
 			reporter.options.Store.ObserveMembership(newest)
 		}
@@ -175,7 +176,7 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 			continue
 		}
 		shardID := descriptor.GetShardID()
-		record := reporter.catalog.records.get(getShardKey(shardID))
+		record := reporter.catalog.Get(catalog.GetShardKey(shardID))
 		if record.GetSequence() == 0 || record.Shard.Generation < descriptor.Generation {
 			if len(report.Descriptors) < maxReportedShardCount {
 				report.Descriptors = append(report.Descriptors, descriptor)

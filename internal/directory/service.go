@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -36,9 +37,9 @@ type service struct {
 	startTime time.Duration
 
 	// catalog holds the committed records.
-	catalog *catalog
+	catalog *catalog.Catalog
 	// encodedRecords holds those that the change feed carries.
-	encodedRecords changeLog[recordKey, []byte]
+	encodedRecords catalog.ChangeLog[catalog.Key, []byte]
 	// clusterRowTimestamp is zero if the shard has no rows yet.
 	clusterRowTimestamp uint64
 	nodesByToken        map[string]identity.NodeID
@@ -48,7 +49,7 @@ type service struct {
 
 	// Everything below is rebuilt from reports.
 	nodes        map[identity.NodeID]*nodeState
-	hints        changeLog[identity.ShardID, *directorypb.LeaderHint]
+	hints        catalog.ChangeLog[identity.ShardID, *directorypb.LeaderHint]
 	usages       map[identity.ShardID]*directorypb.ShardUsage
 	clusterLoad  *directorypb.ClusterLoad
 	erasureEpoch uint64
@@ -69,7 +70,7 @@ type operation struct {
 
 func newService(directory *Directory, clientID uint64) *service {
 	service := &service{
-		directory: directory, options: &directory.options, catalog: newCatalog(), clientID: clientID,
+		directory: directory, options: &directory.options, catalog: catalog.New(), clientID: clientID,
 		nodesByToken: map[string]identity.NodeID{}, nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
 	}
 	service.mover = newMover(service)
@@ -82,7 +83,7 @@ func (directory *Directory) startService(shardID identity.ShardID) {
 	}
 	service := newService(directory, directory.options.Random.Uint64()|1)
 	directory.service = service
-	directory.options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(rowPrefix))), 0, nil) })
+	directory.options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(catalog.RowPrefix))), 0, nil) })
 }
 
 func (directory *Directory) stopService(shardID identity.ShardID) {
@@ -161,7 +162,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 	slices.SortFunc(records, func(left, right *directorypb.Record) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	recoveries := service.options.Recoveries
 	isAdopted := isPlanAdopted(records, recoveries)
-	var discardedKeys []recordKey
+	var discardedKeys []catalog.Key
 	if !isAdopted {
 		records, discardedKeys = removeDiscardedShards(records, recoveries.GetLastPlan())
 	}
@@ -171,19 +172,19 @@ func (service *service) initialize(records []*directorypb.Record) {
 	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 && !isAdopted {
-		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: initialVersion}})
+		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: catalog.InitialVersion}})
 	} else if service.clusterRowTimestamp == 0 {
 		// Only founders hold the directory shard at this point. Reports supply the descriptors.
 		founding := service.directory.catalog
-		if founding.getCluster() == nil {
+		if founding.GetCluster() == nil {
 			service.restart(fmt.Errorf("the directory shard is empty, and node %d has lost the founding records", service.options.NodeID))
 			voters := placement.GetVoters(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard())
 			// If this founder cannot take over, the restarted service tries another.
 			_ = service.options.Store.TransferLeader(identity.DirectoryShardID, voters[service.options.Random.IntN(len(voters))])
 			return
 		}
-		transaction.put(&directorypb.Record{Cluster: founding.getCluster()})
-		for _, node := range founding.listNodes() {
+		transaction.put(&directorypb.Record{Cluster: founding.GetCluster()})
+		for _, node := range founding.ListNodes() {
 			transaction.put(&directorypb.Record{Node: node})
 		}
 	}
@@ -195,7 +196,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 		if isCommitted {
 			service.id, service.erasureEpoch = service.clusterRowTimestamp, service.clusterRowTimestamp
 			service.startTime = service.options.Loop.GetMonotonicTime()
-			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.nodeIDs), "shard_count", len(service.catalog.shardIDs))
+			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.GetNodeIDs()), "shard_count", len(service.catalog.GetShardIDs()))
 			service.runTick()
 			service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
 		}
@@ -240,13 +241,13 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 	case request.ReadNodeId != 0:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return &directorypb.ServiceResponse{
-				Node: transaction.getNode(identity.NodeID(request.ReadNodeId)), RecordSequence: service.encodedRecords.getLastSequence(),
+				Node: transaction.getNode(identity.NodeID(request.ReadNodeId)), RecordSequence: service.encodedRecords.GetLastSequence(),
 			}
 		}})
 	case request.ReadSetting != "":
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			response := transaction.checkChange(request.Change)
-			response.Setting = transaction.get(getSettingKey(request.ReadSetting))
+			response.Setting = transaction.get(catalog.GetSettingKey(request.ReadSetting))
 			return response
 		}})
 	case request.SetNodeState != nil:
@@ -344,14 +345,14 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 		Id:                       &pb.RequestId{ClientId: service.clientID, Sequence: service.sequence, Timestamp: uint64(service.options.Clock.GetPhysicalTime())},
 		LowestUnansweredSequence: service.sequence,
 		Precondition: &pb.Precondition{
-			Key: recordKey{kind: kindCluster}.getRowKey(), IfTimestamp: service.clusterRowTimestamp, IfAbsent: service.clusterRowTimestamp == 0,
+			Key: catalog.GetClusterKey().GetRowKey(), IfTimestamp: service.clusterRowTimestamp, IfAbsent: service.clusterRowTimestamp == 0,
 		},
 	}
 	for _, record := range records {
-		request.Mutations = append(request.Mutations, &pb.Mutation{Key: getRecordKey(record).getRowKey(), Value: encodeRecord(record)})
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: catalog.GetKey(record).GetRowKey(), Value: encodeRecord(record)})
 	}
 	for _, key := range transaction.deletedKeys {
-		request.Mutations = append(request.Mutations, &pb.Mutation{Key: key.getRowKey(), Delete: true})
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: key.GetRowKey(), Delete: true})
 	}
 	service.isWriting = true
 	service.directory.stats.WriteCount++
@@ -384,9 +385,9 @@ func encodeRecord(record *directorypb.Record) []byte {
 }
 
 func (service *service) applyRecord(record *directorypb.Record) {
-	service.catalog.put(record)
+	service.catalog.Put(record)
 	if record.Copysets == nil && record.Fences == nil {
-		service.encodedRecords.put(getRecordKey(record), record.Sequence, encodeRecord(record))
+		service.encodedRecords.Put(catalog.GetKey(record), record.Sequence, encodeRecord(record))
 	}
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)

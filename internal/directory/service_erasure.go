@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -33,7 +34,7 @@ func (directory *Directory) GetErasureEvidence(done func(*directorypb.ErasureEvi
 
 // GetWatermarks returns this node's copy of the cluster's watermarks, lowered by every regression.
 func (directory *Directory) GetWatermarks() watermark.Map {
-	marks := directory.catalog.getCluster().GetWatermarkMap()
+	marks := directory.catalog.GetCluster().GetWatermarkMap()
 	for _, node := range directory.ListNodes() {
 		if node.RegressedWatermarks != nil {
 			marks = watermark.ComputeMin(marks, node.RegressedWatermarks.ToMap())
@@ -49,10 +50,10 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
 			return
 		}
-		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.getCluster().GetWatermarkMap())}
-		evidence.EndedRegressions = service.catalog.getCluster().GetEndedRegressions()
+		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.GetCluster().GetWatermarkMap())}
+		evidence.EndedRegressions = service.catalog.GetCluster().GetEndedRegressions()
 		hasAllReports := service.hasAllReports()
-		for _, node := range service.catalog.listNodes() {
+		for _, node := range service.catalog.ListNodes() {
 			described := &directorypb.NodeEvidence{NodeId: node.Id, Regressed: node.RegressedWatermarks}
 			switch id := identity.NodeID(node.Id); {
 			case node.IsErased:
@@ -65,7 +66,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			evidence.Nodes = append(evidence.Nodes, described)
 		}
 		respond(&directorypb.ServiceResponse{
-			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.getLastSequence(),
+			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.GetLastSequence(),
 		})
 	})
 }
@@ -73,9 +74,9 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 // observeWatermarks calls done with nil after it has durably recorded the node's regression, if any, or with a redirect.
 func (service *service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
 	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
-	node := service.catalog.getNode(id)
-	assumed := watermark.ComputeMax(service.catalog.getCluster().GetWatermarkMap(), service.epochWatermarks)
-	if node.IsErased || !IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
+	node := service.catalog.GetNode(id)
+	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetWatermarkMap(), service.epochWatermarks)
+	if node.IsErased || !catalog.IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
 		assumed = watermark.MakeUnlimited()
 	}
 	service.nodes[id].watermarks = report.Watermarks
@@ -131,8 +132,8 @@ func (service *service) writeErasure(apply func(*transaction), done func(redirec
 func (service *service) advanceErasure() {
 	var reports []*directorypb.ErasureReport
 	var regressedIDs []identity.NodeID
-	for _, id := range service.catalog.nodeIDs {
-		if node := service.catalog.getNode(id); !node.IsErased {
+	for _, id := range service.catalog.GetNodeIDs() {
+		if node := service.catalog.GetNode(id); !node.IsErased {
 			if reports = append(reports, service.nodes[id].erasure); node.RegressedWatermarks != nil {
 				regressedIDs = append(regressedIDs, id)
 			}
@@ -142,7 +143,7 @@ func (service *service) advanceErasure() {
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
 	}
-	if service.catalog.isRecoveryUnfinished(service.options.Recoveries) {
+	if service.catalog.IsRecoveryUnfinished(service.options.Recoveries) {
 		result = watermark.Map{} // Disks that no member knows of may still be in a predecessor.
 	}
 	if result.Base != 0 {
@@ -150,7 +151,7 @@ func (service *service) advanceErasure() {
 	}
 	widened := service.widenToShards(result)
 	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, widened
-	previous := service.catalog.getCluster().GetWatermarkMap()
+	previous := service.catalog.GetCluster().GetWatermarkMap()
 	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(widened) {
 		return
 	}
@@ -208,7 +209,7 @@ func addEndedRegression(ended []*directorypb.EndedRegression, latest *directoryp
 // forgetReplacedDisks ends the regression of a node that ran after its disk was declared destroyed, once a
 // new node has joined at its address after that run. That is the remedy that the node prints as it stops.
 func (service *service) forgetReplacedDisks() {
-	nodes := service.catalog.listNodes()
+	nodes := service.catalog.ListNodes()
 	for index, node := range nodes {
 		isReplacement := func(later *directorypb.NodeRecord) bool {
 			// A record from the plan of a recovery has no token, and its ID does not show when the node joined.

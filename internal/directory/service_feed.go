@@ -92,7 +92,7 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	}
 	check := service.nodes[identity.NodeID(report.Summary.NodeId)].addressCheck
 	feed.AddressFailure, feed.IsCheckingAddress = check.failure, check.isRunning
-	for record := range service.encodedRecords.listFrom(report.RecordSequence + 1) {
+	for record := range service.encodedRecords.ListFrom(report.RecordSequence + 1) {
 		if feed.HasMore = cost >= pageCost; feed.HasMore {
 			break
 		}
@@ -101,16 +101,16 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	}
 	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
 	if !feed.HasMore {
-		service.nodes[identity.NodeID(report.Summary.NodeId)].sentSequence = service.catalog.records.getLastSequence()
+		service.nodes[identity.NodeID(report.Summary.NodeId)].sentSequence = service.catalog.GetLastSequence()
 	}
 	if report.ServiceId == service.id {
 		feed.HintSequence = report.HintSequence
 	}
-	for hint := range service.hints.listFrom(feed.HintSequence + 1) {
+	for hint := range service.hints.ListFrom(feed.HintSequence + 1) {
 		if feed.HasMore = cost >= pageCost; feed.HasMore {
 			break
 		}
-		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.getSequence(identity.ShardID(hint.ShardId))
+		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.GetSequence(identity.ShardID(hint.ShardId))
 		cost += hintCost
 	}
 	isDedicated := service.directory.isDedicatedLeader()

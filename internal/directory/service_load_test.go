@@ -31,7 +31,7 @@ func newFleetService(process *simenv.Process) *service {
 	for _, record := range makeFleetRecords() {
 		service.applyRecord(record)
 		if shard := record.Shard; shard != nil {
-			service.hints.put(shard.GetShardID(), shard.Id, &directorypb.LeaderHint{ShardId: shard.Id, NodeId: uint32(shard.Replicas[0].GetNode()), Term: 2})
+			service.hints.Put(shard.GetShardID(), shard.Id, &directorypb.LeaderHint{ShardId: shard.Id, NodeId: uint32(shard.Replicas[0].GetNode()), Term: 2})
 		}
 	}
 	return service
@@ -84,7 +84,7 @@ func TestFeedsKeepTheirRateOnALateLoop(t *testing.T) {
 			})
 		})
 	}
-	for _, node := range service.catalog.nodeIDs {
+	for _, node := range service.catalog.GetNodeIDs() {
 		sendReport(makeFleetReport(node))
 	}
 	world.RunUntil(func() bool { return syncedCount == fleetNodeCount }, time.Minute)
@@ -105,7 +105,7 @@ func (discardingExecutor) Submit(env.TaskClass, func()) {}
 func BenchmarkServiceStep(b *testing.B) {
 	service := newFleetService(simenv.NewWorld(1).StartProcess())
 	service.options.Executor = discardingExecutor{}
-	for _, node := range service.catalog.nodeIDs {
+	for _, node := range service.catalog.GetNodeIDs() {
 		service.nodes[node].summary = makeFleetReport(node).Summary
 	}
 	records := makeFleetRecords()

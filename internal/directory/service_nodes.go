@@ -2,6 +2,7 @@ package directory
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -43,14 +44,14 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 	case node == nil:
 		return newInvalidError("node %d does not exist", id)
 	case node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased && request.State == node.State: // It has run since.
-	case node.State == request.State, IsRemoved(node) && request.State == pb.NodeState_NODE_STATE_DECOMMISSIONING:
+	case node.State == request.State, catalog.IsRemoved(node) && request.State == pb.NodeState_NODE_STATE_DECOMMISSIONING:
 		return nil
 	case !service.hasAllReports():
 		return newUnavailableError("the directory's leader is new, and not every node has reported; try again in %v", service.getReportTimeout())
 	}
 	switch request.State {
 	case pb.NodeState_NODE_STATE_ACTIVE:
-		if IsRemoved(node) {
+		if catalog.IsRemoved(node) {
 			return newInvalidError("node %d was removed; it can join again with an empty data directory", id)
 		}
 	case pb.NodeState_NODE_STATE_DECOMMISSIONING:
@@ -76,7 +77,7 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 func (service *service) checkDecommission(transaction *transaction, id identity.NodeID) *pb.Error {
 	var remainingCount int
 	for _, node := range transaction.listNodes() {
-		if identity.NodeID(node.Id) != id && IsActive(node) && service.getSummary(identity.NodeID(node.Id)) != nil {
+		if identity.NodeID(node.Id) != id && catalog.IsActive(node) && service.getSummary(identity.NodeID(node.Id)) != nil {
 			remainingCount++
 		}
 	}
@@ -99,17 +100,17 @@ func (service *service) checkDecommission(transaction *transaction, id identity.
 // A decommissioned node that is unreachable delays erasure until its disk is declared destroyed.
 func (service *service) finishDecommissions() {
 	var replicaCounts map[identity.NodeID]int
-	for _, id := range service.catalog.nodeIDs {
-		node, summary := service.catalog.getNode(id), service.getSummary(id)
-		if IsActive(node) || node.IsErased || summary.GetReplicaCount() > 0 || !service.hasAllReports() {
+	for _, id := range service.catalog.GetNodeIDs() {
+		node, summary := service.catalog.GetNode(id), service.getSummary(id)
+		if catalog.IsActive(node) || node.IsErased || summary.GetReplicaCount() > 0 || !service.hasAllReports() {
 			continue
 		}
 		isErased := service.hasLearnedRemoval(id) && service.hasNoRows(id) && node.RegressedWatermarks == nil
-		if IsRemoved(node) && !isErased {
+		if catalog.IsRemoved(node) && !isErased {
 			continue
 		}
 		if replicaCounts == nil {
-			replicaCounts = service.catalog.countReplicas()
+			replicaCounts = service.catalog.CountReplicas()
 		}
 		if replicaCounts[id] > 0 || service.mover.isTarget(id) {
 			continue

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -43,7 +44,7 @@ func (state *nodeState) isOutdated(report *directorypb.Report) bool {
 }
 
 func (service *service) getReportTimeout() time.Duration {
-	return missedReportCount * getReportInterval(len(service.catalog.nodeIDs))
+	return missedReportCount * getReportInterval(len(service.catalog.GetNodeIDs()))
 }
 
 // getSummary returns nil if node is unreachable.
@@ -60,8 +61,8 @@ func (service *service) hasAllReports() bool {
 	if service.options.Loop.GetMonotonicTime()-service.startTime > service.getReportTimeout() {
 		return true
 	}
-	for _, node := range service.catalog.nodeIDs {
-		if service.nodes[node].summary == nil && !IsRemoved(service.catalog.getNode(node)) {
+	for _, node := range service.catalog.GetNodeIDs() {
+		if service.nodes[node].summary == nil && !catalog.IsRemoved(service.catalog.GetNode(node)) {
 			return false
 		}
 	}
@@ -70,7 +71,7 @@ func (service *service) hasAllReports() bool {
 
 func (service *service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	id := identity.NodeID(report.Summary.GetNodeId())
-	node := service.catalog.getNode(id)
+	node := service.catalog.GetNode(id)
 	if node == nil {
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
@@ -99,8 +100,8 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 		})
 	}
 	for _, hint := range report.Hints {
-		if shardID := identity.ShardID(hint.ShardId); hint.Term > service.hints.get(shardID).GetTerm() {
-			service.hints.put(shardID, service.hints.getLastSequence()+1, hint)
+		if shardID := identity.ShardID(hint.ShardId); hint.Term > service.hints.Get(shardID).GetTerm() {
+			service.hints.Put(shardID, service.hints.GetLastSequence()+1, hint)
 		}
 	}
 	for _, usage := range report.Usages {
@@ -128,7 +129,7 @@ func (service *service) computeClusterLoad() {
 		return
 	}
 	load := &directorypb.ClusterLoad{}
-	for _, node := range service.catalog.nodeIDs {
+	for _, node := range service.catalog.GetNodeIDs() {
 		summary := service.getSummary(node)
 		load.MeanLeaderCount += float64(summary.GetLeaderCount())
 		load.MeanRequestRate += summary.GetRequestRate()
@@ -147,7 +148,7 @@ func (service *service) listSummaries() *directorypb.ServiceResponse {
 		return &directorypb.ServiceResponse{Error: newUnavailableError("the directory's leader is new, and not every node has reported")}
 	}
 	response := &directorypb.ServiceResponse{}
-	for _, node := range service.catalog.nodeIDs {
+	for _, node := range service.catalog.GetNodeIDs() {
 		if summary := service.getSummary(node); summary != nil && service.nodes[node].addressCheck.failure == "" {
 			response.Summaries = append(response.Summaries, summary)
 		}
@@ -157,7 +158,7 @@ func (service *service) listSummaries() *directorypb.ServiceResponse {
 
 func (service *service) listUsages() *directorypb.ServiceResponse {
 	response := &directorypb.ServiceResponse{}
-	for _, shardID := range service.catalog.shardIDs {
+	for _, shardID := range service.catalog.GetShardIDs() {
 		if usage := service.usages[shardID]; usage != nil {
 			response.Usages = append(response.Usages, usage)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 )
 
@@ -13,7 +14,7 @@ const MaxSettingBytes = 256 << 10
 
 // GetSetting returns the node's immutable copy of a setting, or nil if it is unset.
 func (directory *Directory) GetSetting(name string) []byte {
-	return directory.catalog.records.get(getSettingKey(name)).GetSetting().GetValue()
+	return directory.catalog.Get(catalog.GetSettingKey(name)).GetSetting().GetValue()
 }
 
 // WatchSetting calls watcher with the setting's value now, and after each change.
@@ -24,7 +25,7 @@ func (directory *Directory) WatchSetting(name string, watcher func(value []byte)
 
 // GetSettingSequence returns the version of the node's copy of a setting, or zero if it was never written.
 func (directory *Directory) GetSettingSequence(name string) uint64 {
-	return directory.catalog.records.get(getSettingKey(name)).GetSequence()
+	return directory.catalog.Get(catalog.GetSettingKey(name)).GetSequence()
 }
 
 // SyncSetting calls done once the node has a value of the setting that was current after the call began.
@@ -116,7 +117,7 @@ func (transaction *transaction) setSetting(request *directorypb.SetSettingReques
 	if len(setting.GetValue()) > MaxSettingBytes {
 		return newInvalidError("setting %q has %d bytes, above the limit of %d", setting.Name, len(setting.Value), MaxSettingBytes)
 	}
-	old := transaction.get(getSettingKey(setting.GetName()))
+	old := transaction.get(catalog.GetSettingKey(setting.GetName()))
 	switch {
 	case bytes.Equal(old.GetSetting().GetValue(), setting.GetValue()):
 	case old.GetSequence() != request.ExpectedSequence:

@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -35,9 +36,9 @@ func (service *service) newNodeState(record *directorypb.NodeRecord) *nodeState 
 func (service *service) storeFaults() {
 	now, physicalTime := service.options.Loop.GetMonotonicTime(), service.options.Clock.GetPhysicalTime()
 	getTimestamp := func(time time.Duration) uint64 { return uint64(physicalTime.Add(time - now)) }
-	for _, id := range service.catalog.nodeIDs {
-		record, state := service.catalog.getNode(id), service.nodes[id]
-		if !IsActive(record) {
+	for _, id := range service.catalog.GetNodeIDs() {
+		record, state := service.catalog.GetNode(id), service.nodes[id]
+		if !catalog.IsActive(record) {
 			continue
 		}
 		unreachableTimestamp, period, faults := record.UnreachableTimestamp, record.Faults, &state.faults
@@ -62,7 +63,7 @@ func (service *service) storeFaults() {
 
 func (service *service) writeFaults(id identity.NodeID, unreachableTimestamp uint64, period *directorypb.FaultPeriod) {
 	service.update(func(transaction *transaction) {
-		if IsActive(transaction.getNode(id)) {
+		if catalog.IsActive(transaction.getNode(id)) {
 			node := transaction.editNode(id)
 			node.UnreachableTimestamp, node.Faults = unreachableTimestamp, period
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
@@ -23,11 +24,7 @@ func (directory *Directory) GetRecoveries() recovery.History { return directory.
 
 // IsRecoveryUnfinished reports whether this node's records lack the FinishRecovery of the last recovery.
 func (directory *Directory) IsRecoveryUnfinished() bool {
-	return directory.catalog.isRecoveryUnfinished(directory.options.Recoveries)
-}
-
-func (catalog *catalog) isRecoveryUnfinished(recoveries recovery.History) bool {
-	return int(catalog.getCluster().GetFinishedRecoveryCount()) < len(recoveries)
+	return directory.catalog.IsRecoveryUnfinished(directory.options.Recoveries)
 }
 
 // FinishRecovery records the operator's statement that no disk of a predecessor exists, and that its interrupted purges are settled.
@@ -48,18 +45,6 @@ func (transaction *transaction) finishRecovery(recoveries recovery.History) *pb.
 	return nil
 }
 
-// makePlanRecords returns what a node knows before the successor's directory has answered it.
-func makePlanRecords(plan *recovery.Plan) (records []*directorypb.Record) {
-	for _, member := range plan.Members {
-		node := &directorypb.NodeRecord{Id: member.NodeId, Address: member.Address, MaxVersion: initialVersion}
-		records = append(records, &directorypb.Record{Node: node})
-	}
-	for _, planned := range plan.Shards {
-		records = append(records, &directorypb.Record{Shard: planned.Shard})
-	}
-	return records
-}
-
 // isPlanAdopted reports whether records, the rows of the directory shard, are those of the successor already.
 func isPlanAdopted(records []*directorypb.Record, recoveries recovery.History) bool {
 	return len(recoveries) == 0 || slices.ContainsFunc(records, func(record *directorypb.Record) bool {
@@ -68,10 +53,10 @@ func isPlanAdopted(records []*directorypb.Record, recoveries recovery.History) b
 }
 
 // removeDiscardedShards returns records without the shards that plan lacks, and the keys of those.
-func removeDiscardedShards(records []*directorypb.Record, plan *recovery.Plan) (kept []*directorypb.Record, discardedKeys []recordKey) {
+func removeDiscardedShards(records []*directorypb.Record, plan *recovery.Plan) (kept []*directorypb.Record, discardedKeys []catalog.Key) {
 	for _, record := range records {
 		if record.Shard != nil && plan.FindShard(record.Shard) == nil {
-			discardedKeys = append(discardedKeys, getRecordKey(record))
+			discardedKeys = append(discardedKeys, catalog.GetKey(record))
 		} else {
 			kept = append(kept, record)
 		}
@@ -82,8 +67,8 @@ func removeDiscardedShards(records []*directorypb.Record, plan *recovery.Plan) (
 // adoptPlan stores the plan's descriptors, and leaves only its members in the cluster. The replicas of the others are then repaired.
 func (transaction *transaction) adoptPlan(recoveries recovery.History) {
 	plan := recoveries.GetLastPlan()
-	for _, record := range makePlanRecords(plan) {
-		if stored := transaction.get(getRecordKey(record)); stored == nil || !proto.Equal(stored.Shard, record.Shard) {
+	for _, record := range catalog.MakePlanRecords(plan) {
+		if stored := transaction.get(catalog.GetKey(record)); stored == nil || !proto.Equal(stored.Shard, record.Shard) {
 			transaction.put(record)
 		}
 		for _, member := range record.Shard.GetReplicas() {
@@ -105,7 +90,7 @@ func (transaction *transaction) adoptPlan(recoveries recovery.History) {
 
 // DescribeRecords adds the nodes and shards that this node knows to report.
 func (directory *Directory) DescribeRecords(report *recovery.Report) {
-	directory.catalog.describeRecords(report)
+	directory.catalog.DescribeRecords(report)
 }
 
 // DescribeCacheFile is DescribeRecords for a node that is not running. It blocks on I/O.
@@ -118,31 +103,19 @@ func DescribeCacheFile(fileSystem env.FS, dataDirectory string, report *recovery
 	switch {
 	case cached.ClusterId == report.GetClusterID():
 	case report.Plan != nil:
-		cached.Records = makePlanRecords(report.Plan)
+		cached.Records = catalog.MakePlanRecords(report.Plan)
 	case cached.ClusterId != 0:
 		cached.Records = nil
 	}
-	records := newCatalog()
+	records := catalog.New()
 	for _, record := range cached.Records {
-		records.put(record)
+		records.Put(record)
 	}
-	records.describeRecords(report)
+	records.DescribeRecords(report)
 	return nil
-}
-
-func (catalog *catalog) describeRecords(report *recovery.Report) {
-	report.NextNodeId, report.NextShardId = catalog.getCluster().GetNextNodeId(), catalog.getCluster().GetNextShardId()
-	for _, node := range catalog.listNodes() {
-		if !IsRemoved(node) {
-			report.Peers = append(report.Peers, &pb.NodeAddress{NodeId: node.Id, Address: node.Address})
-		}
-	}
-	for _, id := range catalog.shardIDs {
-		report.Routes = append(report.Routes, catalog.getShard(id))
-	}
 }
 
 // ReplaceCacheFile replaces the predecessor's records by those of plan. It blocks on I/O.
 func ReplaceCacheFile(fileSystem env.FS, dataDirectory string, plan *recovery.Plan) error {
-	return locateCacheFile(fileSystem, dataDirectory).WriteMessage(&directorypb.CacheFile{ClusterId: plan.SuccessorId, Records: makePlanRecords(plan)})
+	return locateCacheFile(fileSystem, dataDirectory).WriteMessage(&directorypb.CacheFile{ClusterId: plan.SuccessorId, Records: catalog.MakePlanRecords(plan)})
 }

@@ -8,56 +8,57 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // transaction collects the records of one write, over the committed ones.
 type transaction struct {
-	catalog *catalog
+	catalog *catalog.Catalog
 	// records are mutable until finish.
-	records      map[recordKey]*directorypb.Record
+	records      map[catalog.Key]*directorypb.Record
 	lastSequence uint64
 	byteCount    int
 	// deletedKeys name rows that the catalog lacks.
-	deletedKeys []recordKey
+	deletedKeys []catalog.Key
 }
 
 // beginTransaction numbers records from the clock, so that sequences still increase after a
 // forced recovery has lost the newest rows.
 func (service *service) beginTransaction() *transaction {
 	return &transaction{
-		catalog: service.catalog, records: map[recordKey]*directorypb.Record{},
-		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime()),
+		catalog: service.catalog, records: map[catalog.Key]*directorypb.Record{},
+		lastSequence: max(service.catalog.GetLastSequence(), uint64(service.options.Clock.GetPhysicalTime()),
 			service.options.Recoveries.GetLastPlan().GetStartTimestamp()),
 	}
 }
 
-func (transaction *transaction) get(key recordKey) *directorypb.Record {
+func (transaction *transaction) get(key catalog.Key) *directorypb.Record {
 	if record := transaction.records[key]; record != nil {
 		return record
 	}
-	return transaction.catalog.records.get(key)
+	return transaction.catalog.Get(key)
 }
 
 func (transaction *transaction) put(record *directorypb.Record) {
 	transaction.lastSequence++
 	record.Sequence = transaction.lastSequence
-	transaction.records[getRecordKey(record)] = record
+	transaction.records[catalog.GetKey(record)] = record
 	transaction.byteCount += record.SizeVT()
 }
 
 func (transaction *transaction) getCluster() *directorypb.ClusterRecord {
-	return transaction.get(recordKey{kind: kindCluster}).GetCluster()
+	return transaction.get(catalog.GetClusterKey()).GetCluster()
 }
 
 func (transaction *transaction) getNode(node identity.NodeID) *directorypb.NodeRecord {
-	return transaction.get(getNodeKey(node)).GetNode()
+	return transaction.get(catalog.GetNodeKey(node)).GetNode()
 }
 
 // listNodes returns the nodes in ID order.
 func (transaction *transaction) listNodes() []*directorypb.NodeRecord {
-	ids := slices.Clone(transaction.catalog.nodeIDs)
+	ids := slices.Clone(transaction.catalog.GetNodeIDs())
 	for _, record := range transaction.records {
 		if record.Node != nil {
 			ids = append(ids, identity.NodeID(record.Node.Id))
@@ -94,7 +95,7 @@ func (transaction *transaction) finish() []*directorypb.Record {
 }
 
 func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
-	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
+	if transaction.get(catalog.GetShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
 		return
 	}
 	transaction.put(&directorypb.Record{Shard: descriptor})
@@ -108,7 +109,7 @@ func (transaction *transaction) finalizeVersion(version uint32) *pb.Error {
 		return newInvalidError("cluster version %d cannot be lowered to %d", current, version)
 	}
 	for _, node := range transaction.listNodes() {
-		if !IsRemoved(node) && node.MaxVersion < version {
+		if !catalog.IsRemoved(node) && node.MaxVersion < version {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 				"node %d at %s supports cluster versions up to %d, below %d: upgrade or remove it", node.Id, node.Address, node.MaxVersion, version)
 		}

@@ -15,8 +15,6 @@ const (
 	defaultDedicatedLeaderNodeCount = 250
 	// CurrentVersion is the highest cluster version that this binary supports.
 	CurrentVersion = shard.MaxClusterVersion
-	// initialVersion is the version of a new cluster: the lowest that this binary supports.
-	initialVersion = 1
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have

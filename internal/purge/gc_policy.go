@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -40,7 +41,7 @@ func getPolicyRetention(policy *shardpb.GCPolicy) Retention {
 // selectRetention returns the flags of more than half of the nodes, or else current. If current is zero
 // and more than half have reported, it returns the reported flags with the longest history.
 func selectRetention(current Retention, nodes []*directorypb.NodeRecord) Retention {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), directory.IsRemoved)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), catalog.IsRemoved)
 	var reported []Retention
 	counts := map[Retention]int{}
 	for _, node := range nodes {

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -118,7 +119,7 @@ func (server *Server) listMembers() []*directorypb.NodeRecord {
 	ownID := uint32(server.GetIdentity().NodeID)
 	members := []*directorypb.NodeRecord{{Id: ownID, Address: server.AdvertiseAddress, Zone: server.Zone}}
 	for _, record := range server.Node.Directory.ListNodes() {
-		if record.Id != ownID && !directory.IsRemoved(record) {
+		if record.Id != ownID && !catalog.IsRemoved(record) {
 			members = append(members, record)
 		}
 	}

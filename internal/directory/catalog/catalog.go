@@ -1,0 +1,121 @@
+// Package catalog indexes the directory's records in memory, by key and by sequence. The service has a Catalog of
+// the committed records, and each node's agent has a copy. No type is safe for concurrent use.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recovery"
+)
+
+// Catalog is a set of immutable records. No record is ever removed.
+type Catalog struct {
+	records ChangeLog[Key, *directorypb.Record]
+	// nodeIDs and shardIDs are sorted.
+	nodeIDs  []identity.NodeID
+	shardIDs []identity.ShardID
+}
+
+// New returns an empty Catalog.
+func New() *Catalog { return new(Catalog) }
+
+// Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
+func (catalog *Catalog) Put(record *directorypb.Record) {
+	key := GetKey(record)
+	if !catalog.records.Put(key, record.Sequence, record) {
+		return
+	}
+	switch key.kind {
+	case kindNode:
+		catalog.nodeIDs = insertSorted(catalog.nodeIDs, identity.NodeID(key.id))
+	case kindShard:
+		catalog.shardIDs = insertSorted(catalog.shardIDs, identity.ShardID(key.id))
+	}
+}
+
+func insertSorted[T cmp.Ordered](values []T, value T) []T {
+	index, _ := slices.BinarySearch(values, value)
+	return slices.Insert(values, index, value)
+}
+
+// Get returns the record with key, or nil.
+func (catalog *Catalog) Get(key Key) *directorypb.Record { return catalog.records.Get(key) }
+
+// GetLastSequence returns the highest sequence of a record, or zero.
+func (catalog *Catalog) GetLastSequence() uint64 { return catalog.records.GetLastSequence() }
+
+// ListRecords returns all records in sequence order.
+func (catalog *Catalog) ListRecords() []*directorypb.Record {
+	return slices.Collect(catalog.records.ListFrom(0))
+}
+
+// GetNodeIDs returns the sorted IDs of all nodes. The result is read-only, and valid until the next Put.
+func (catalog *Catalog) GetNodeIDs() []identity.NodeID { return catalog.nodeIDs }
+
+// GetShardIDs returns the sorted IDs of all shards. The result is read-only, and valid until the next Put.
+func (catalog *Catalog) GetShardIDs() []identity.ShardID { return catalog.shardIDs }
+
+// GetCluster returns the cluster record, or nil.
+func (catalog *Catalog) GetCluster() *directorypb.ClusterRecord {
+	return catalog.records.Get(Key{kind: kindCluster}).GetCluster()
+}
+
+// GetNode returns the record of node, or nil.
+func (catalog *Catalog) GetNode(node identity.NodeID) *directorypb.NodeRecord {
+	return catalog.records.Get(GetNodeKey(node)).GetNode()
+}
+
+// GetShard returns the descriptor of a shard, or nil.
+func (catalog *Catalog) GetShard(shardID identity.ShardID) *pb.ShardDescriptor {
+	return catalog.records.Get(GetShardKey(shardID)).GetShard()
+}
+
+// NewMissingShardError describes a shard without a record. A split may be about to report it.
+func (catalog *Catalog) NewMissingShardError(shardID identity.ShardID) *pb.Error {
+	if uint64(shardID) < catalog.GetCluster().GetNextShardId() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is not known to the directory yet, or its split failed", shardID)
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d does not exist", shardID)
+}
+
+// ListNodes returns the records of all nodes in ID order, removed ones included.
+func (catalog *Catalog) ListNodes() []*directorypb.NodeRecord {
+	nodes := make([]*directorypb.NodeRecord, len(catalog.nodeIDs))
+	for index, node := range catalog.nodeIDs {
+		nodes[index] = catalog.GetNode(node)
+	}
+	return nodes
+}
+
+// CountReplicas returns the number of descriptors that name each node.
+func (catalog *Catalog) CountReplicas() map[identity.NodeID]int {
+	counts := map[identity.NodeID]int{}
+	for _, shardID := range catalog.shardIDs {
+		for _, replica := range catalog.GetShard(shardID).Replicas {
+			counts[replica.GetNode()]++
+		}
+	}
+	return counts
+}
+
+// IsRecoveryUnfinished reports whether the cluster record counts fewer finished recoveries than recoveries has.
+func (catalog *Catalog) IsRecoveryUnfinished(recoveries recovery.History) bool {
+	return int(catalog.GetCluster().GetFinishedRecoveryCount()) < len(recoveries)
+}
+
+// DescribeRecords adds the next IDs, the nodes that are not removed and all descriptors to report.
+func (catalog *Catalog) DescribeRecords(report *recovery.Report) {
+	report.NextNodeId, report.NextShardId = catalog.GetCluster().GetNextNodeId(), catalog.GetCluster().GetNextShardId()
+	for _, node := range catalog.ListNodes() {
+		if !IsRemoved(node) {
+			report.Peers = append(report.Peers, &pb.NodeAddress{NodeId: node.Id, Address: node.Address})
+		}
+	}
+	for _, id := range catalog.shardIDs {
+		report.Routes = append(report.Routes, catalog.GetShard(id))
+	}
+}
