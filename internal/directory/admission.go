@@ -119,12 +119,6 @@ func (directory *Directory) cancelObsoleteMove(leader store.ReplicaInfo) {
 	}
 }
 
-// hasLearnedRemoval reports whether node is removed, and made its latest report after it learned that.
-func (service *service) hasLearnedRemoval(node identity.NodeID) bool {
-	record := service.catalog.Get(catalog.GetKey(&directorypb.Record{Node: service.catalog.GetNode(node)}))
-	return catalog.IsRemoved(record.Node) && service.nodes[node].recordSequence >= record.Sequence
-}
-
 // logNodeState logs the node's state if it differs from the last one, which is initially ACTIVE.
 func (directory *Directory) logNodeState() {
 	state := directory.GetNode(directory.options.NodeID).GetState()

@@ -46,11 +46,6 @@ func newBalancer(directory *Directory) *balancer {
 	}
 }
 
-// isDedicatedLeader reports whether this node runs the service for so many nodes that it should lead no data shard.
-func (directory *Directory) isDedicatedLeader() bool {
-	return directory.service != nil && len(directory.catalog.GetNodeIDs()) >= directory.options.Tuning.DedicatedLeaderNodeCount
-}
-
 // getOfferedLoad returns the load that this node states in offers. A dedicated leader's makes peers accept any shard.
 func (balancer *balancer) getOfferedLoad() placement.LeaderLoad {
 	load := balancer.meter.load

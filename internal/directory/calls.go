@@ -139,7 +139,7 @@ func (directory *Directory) handleServiceRequest(_ identity.NodeID, request *dir
 		respond(&directorypb.ServiceResponse{Redirect: directory.GetSeed()})
 		return
 	}
-	directory.service.handleRequest(request, respond)
+	directory.service.HandleRequest(request, respond)
 }
 
 func (directory *Directory) handleRelayRequest(from identity.NodeID, request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {

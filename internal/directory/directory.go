@@ -17,6 +17,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/directory/service"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -98,8 +99,9 @@ type Directory struct {
 	meter     *usageMeter
 	balancer  *balancer
 	// service is nil unless this node leads the directory shard.
-	service *service
-	stats   Stats
+	service      *service.Service
+	serviceStats service.Stats
+	stats        Stats
 }
 
 // Open loads the node's copy of the records into the routing caches and the transport, and starts
@@ -240,8 +242,10 @@ func (directory *Directory) GetErasedThrough() hlc.Timestamp {
 // GetStats returns the current counters.
 func (directory *Directory) GetStats() Stats {
 	stats := directory.stats
+	stats.ServedReportCount, stats.SentRecordCount = directory.serviceStats.ServedReportCount, directory.serviceStats.SentRecordCount
+	stats.WriteCount, stats.StartedMoveCount = directory.serviceStats.WriteCount, directory.serviceStats.StartedMoveCount
 	if directory.service != nil {
-		stats.IsLeader, stats.ActiveMoveCount = true, len(directory.service.mover.moves)
+		stats.IsLeader, stats.ActiveMoveCount = true, directory.service.CountActiveMoves()
 	}
 	return stats
 }

@@ -25,20 +25,6 @@ func (directory *Directory) listKnownNodes() []identity.NodeID {
 	return slices.Concat(directory.catalog.GetNodeIDs(), directory.observedPeers)
 }
 
-// notifySilentNodes periodically tells the nodes that do not report where the service is.
-func (service *service) notifySilentNodes() {
-	if !service.isServing() {
-		return
-	}
-	service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
-	seed := service.directory.GetSeed()
-	for _, node := range service.catalog.GetNodeIDs() {
-		if record := service.catalog.GetNode(node); service.getSummary(node) == nil && !record.IsErased {
-			seedMethod.Notify(service.options.Endpoint, node, seed)
-		}
-	}
-}
-
 func (directory *Directory) handleSeed(_ identity.NodeID, seed *Seed, _ func(*Seed)) {
 	directory.ObserveSeed(seed)
 }

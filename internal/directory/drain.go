@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/directory/service"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/store"
 )
@@ -72,7 +73,7 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 			}
 			done(failure)
 		case tokens[drainCancellation] > token:
-			done(newSupersededError(object))
+			done(service.NewSupersededError(object))
 		default:
 			directory.Drain(true, done)
 		}

@@ -10,5 +10,5 @@ func (directory *Directory) SaveErasureState() (restoreState func()) {
 
 // GetReportedErasureEpoch returns the epoch of the last report of node that this node's service has accepted.
 func (directory *Directory) GetReportedErasureEpoch(node identity.NodeID) uint64 {
-	return directory.service.nodes[node].erasure.GetEpoch()
+	return directory.service.GetReportedErasureRound(node)
 }

@@ -8,36 +8,12 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// A node reports over a connection that it may have opened itself, so its reports do not prove that
-// peers can reach it. The service therefore connects to each advertised address until that succeeds once.
-
 // AddressChecker connects to address, and calls done on the loop, with nil if node answers there.
 type AddressChecker func(node identity.NodeID, address string, done func(error))
-
-// addressCheck is the service's latest result for one node.
-type addressCheck struct {
-	address string
-	// failure is empty if address is reachable.
-	failure   string
-	isRunning bool
-}
 
 // SetAddressChecker enables the checks, before the loop runs.
 func (directory *Directory) SetAddressChecker(checker AddressChecker) {
 	directory.addressChecker = checker
-}
-
-func (service *service) checkAddress(node identity.NodeID, address string) {
-	check, checker := &service.nodes[node].addressCheck, service.directory.addressChecker
-	if checker == nil || check.isRunning || check.address == address && check.failure == "" {
-		return
-	}
-	check.isRunning = true
-	checker(node, address, func(err error) {
-		if *check = (addressCheck{address: address}); err != nil {
-			check.failure = fmt.Sprintf("node %d cannot reach node %d at its --advertise address %s: %v", service.options.NodeID, node, address, err)
-		}
-	})
 }
 
 // CheckReadiness reports why, according to the directory, clients should not use this node.

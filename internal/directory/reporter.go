@@ -8,6 +8,8 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/directory/erasure"
+	"github.com/wilvane/tidemark/internal/directory/service"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
@@ -20,16 +22,11 @@ const (
 	maxReportedShardCount = 256
 )
 
-// getReportInterval keeps the service at or below 500 periodic reports per second.
-func getReportInterval(nodeCount int) time.Duration {
-	return max(time.Second, time.Duration(nodeCount)*2*time.Millisecond)
-}
-
 // reporter exchanges one Report for one Feed at a time.
 type reporter struct {
 	*Directory
 	serviceID, hintSequence uint64
-	erasure                 erasureTracker
+	erasure                 erasure.Tracker
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -48,11 +45,11 @@ type reporter struct {
 }
 
 func newReporter(directory *Directory) *reporter {
-	return &reporter{Directory: directory, erasure: newErasureTracker()}
+	return &reporter{Directory: directory, erasure: erasure.NewTracker()}
 }
 
 func (reporter *reporter) runTick() {
-	interval := getReportInterval(len(reporter.catalog.GetNodeIDs()))
+	interval := service.GetReportInterval(len(reporter.catalog.GetNodeIDs()))
 	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
 
@@ -120,7 +117,8 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 	reporter.callService(request, callTimeout/2, func(response *directorypb.ServiceResponse) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
 			// The service has a later report of this process, which has sent none: its machine was restored with its memory.
-			reporter.erasure.report, reporter.isRequested = nil, true
+			reporter.erasure.DiscardReport()
+			reporter.isRequested = true
 			reporter.restoreCount++
 			response = &directorypb.ServiceResponse{Error: newUnavailableError("%s", response.Error.Message)}
 		}
@@ -157,11 +155,11 @@ func (reporter *reporter) estimateTime(serviceTime hlc.Timestamp, roundTrip time
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
 	options := &reporter.options
 	lowest, current := options.Store.TakeWatermarks()
-	reporter.erasure.observe(lowest)
+	reporter.erasure.Observe(lowest)
 	report := &directorypb.Report{
 		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
-		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
+		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
@@ -245,8 +243,8 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.publishShard(identity.ShardID(hint.ShardId))
 	}
 	lowest, current := reporter.options.Store.TakeWatermarks()
-	reporter.erasure.observe(lowest)
-	reporter.erasure.learnEpoch(feed.ServiceId, feed.ErasureEpoch, current)
+	reporter.erasure.Observe(lowest)
+	reporter.erasure.LearnRound(feed.ServiceId, feed.ErasureEpoch, current)
 	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -110,20 +109,4 @@ func (call *settingUpdate) finish(failure *pb.Error) {
 		})
 	}
 	call.done(failure)
-}
-
-func (transaction *transaction) setSetting(request *directorypb.SetSettingRequest) *pb.Error {
-	setting := request.Setting
-	if len(setting.GetValue()) > MaxSettingBytes {
-		return newInvalidError("setting %q has %d bytes, above the limit of %d", setting.Name, len(setting.Value), MaxSettingBytes)
-	}
-	old := transaction.get(catalog.GetSettingKey(setting.GetName()))
-	switch {
-	case bytes.Equal(old.GetSetting().GetValue(), setting.GetValue()):
-	case old.GetSequence() != request.ExpectedSequence:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "setting %q changed concurrently", setting.GetName())
-	default:
-		transaction.put(&directorypb.Record{Setting: setting})
-	}
-	return nil
 }

@@ -1,4 +1,6 @@
-package directory
+// Package service is the directory leader's side: it stores the records as rows of the directory shard, answers the
+// nodes' reports with change feeds, advances the erasure watermark, and orders moves. It runs on the node's loop.
+package service
 
 import (
 	"cmp"
@@ -23,14 +25,13 @@ const (
 	maxQueuedOperationCount = 8192
 )
 
-// service owns the records during one period of leadership of the directory shard.
+// Service owns the records during one period of leadership of the directory shard.
 //
 // It reads all rows, then makes one write at a time. Each write replaces the cluster row on the
 // condition that the row is the one that the service last saw, so a write from an earlier service
 // cannot interleave. After any failure the service is discarded, and a new one reads the rows again.
-type service struct {
-	directory *Directory
-	options   *Options
+type Service struct {
+	options Options
 	// id is the timestamp of the service's first write. Until it is set, requests are redirected.
 	id        uint64
 	isStopped bool
@@ -52,14 +53,14 @@ type service struct {
 	hints        catalog.ChangeLog[identity.ShardID, *directorypb.LeaderHint]
 	usages       map[identity.ShardID]*directorypb.ShardUsage
 	clusterLoad  *directorypb.ClusterLoad
-	erasureEpoch uint64
+	erasureRound uint64
 	mover        *mover
 	feeds        feedQueue
-	// epochWatermarks is the result of the last epoch, which may not be committed yet.
-	epochWatermarks   watermark.Map
+	// roundWatermarks is the result of the last round, which may not be committed yet.
+	roundWatermarks   watermark.Map
 	erasureWriteCount int
-	// fencedNode is the last node that has voided an epoch, until a later one has a result.
-	fencedNode identity.NodeID
+	// invalidatingNode is the last node that has voided a round, until a later one has a result.
+	invalidatingNode identity.NodeID
 }
 
 // operation changes records. respond may be nil; otherwise it gets the result once the change is durable.
@@ -68,55 +69,49 @@ type operation struct {
 	respond func(*directorypb.ServiceResponse)
 }
 
-func newService(directory *Directory, clientID uint64) *service {
-	service := &service{
-		directory: directory, options: &directory.options, catalog: catalog.New(), clientID: clientID,
-		nodesByToken: map[string]identity.NodeID{}, nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
+func newService(options Options, clientID uint64) *Service {
+	service := &Service{
+		options: options, catalog: catalog.New(), clientID: clientID, nodesByToken: map[string]identity.NodeID{},
+		nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
 	}
 	service.mover = newMover(service)
 	return service
 }
 
-func (directory *Directory) startService(shardID identity.ShardID) {
-	if shardID != identity.DirectoryShardID || directory.service != nil {
-		return
-	}
-	service := newService(directory, directory.options.Random.Uint64()|1)
-	directory.service = service
-	directory.options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(catalog.RowPrefix))), 0, nil) })
+// Start returns a service that redirects requests until it has read the rows and committed its first write.
+func Start(options Options) *Service {
+	service := newService(options, options.Random.Uint64()|1)
+	options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(catalog.RowPrefix))), 0, nil) })
+	return service
 }
 
-func (directory *Directory) stopService(shardID identity.ShardID) {
-	service := directory.service
-	if shardID != identity.DirectoryShardID || service == nil {
-		return
-	}
-	directory.service, service.isStopped = nil, true
+// Stop ends the service, and redirects its queued operations.
+func (service *Service) Stop() {
+	service.isStopped = true
 	service.redirect(service.queue)
 }
 
-func (service *service) redirect(operations []operation) {
+func (service *Service) redirect(operations []operation) {
 	for _, operation := range operations {
 		if operation.respond != nil {
-			operation.respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+			operation.respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
 		}
 	}
 }
 
 // restart replaces the service, whose records may differ from the rows.
-func (service *service) restart(cause error) {
+func (service *Service) restart(cause error) {
 	service.options.Logger.Info("restarting the directory service", "error", cause)
 	service.id = 0
 	service.options.Loop.Schedule(serviceRestartDelay, func() {
 		if !service.isStopped {
-			service.directory.stopService(identity.DirectoryShardID)
-			service.directory.startService(identity.DirectoryShardID)
+			service.options.Restart()
 		}
 	})
 }
 
 // readRows reads span at one timestamp, page by page, and then initializes the service.
-func (service *service) readRows(span *pb.Span, readTimestamp uint64, records []*directorypb.Record) {
+func (service *Service) readRows(span *pb.Span, readTimestamp uint64, records []*directorypb.Record) {
 	request := &pb.Request{Direct: true, Scan: &pb.ScanRequest{Span: span, ReadTimestamp: readTimestamp}}
 	service.options.Store.ServeDirectory(request, func(response *pb.Response) {
 		service.options.Loop.Post(func() {
@@ -136,7 +131,7 @@ func (service *service) readRows(span *pb.Span, readTimestamp uint64, records []
 	})
 }
 
-func (service *service) decodePage(response *pb.Response) ([]*directorypb.Record, error) {
+func (service *Service) decodePage(response *pb.Response) ([]*directorypb.Record, error) {
 	if response.Error != nil {
 		return nil, response.Error
 	}
@@ -158,7 +153,7 @@ func (service *service) decodePage(response *pb.Response) ([]*directorypb.Record
 }
 
 // initialize makes the first write, which fences earlier services and may found the cluster.
-func (service *service) initialize(records []*directorypb.Record) {
+func (service *Service) initialize(records []*directorypb.Record) {
 	slices.SortFunc(records, func(left, right *directorypb.Record) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	recoveries := service.options.Recoveries
 	isAdopted := isPlanAdopted(records, recoveries)
@@ -175,7 +170,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: catalog.InitialVersion}})
 	} else if service.clusterRowTimestamp == 0 {
 		// Only founders hold the directory shard at this point. Reports supply the descriptors.
-		founding := service.directory.catalog
+		founding := service.options.AgentCatalog
 		if founding.GetCluster() == nil {
 			service.restart(fmt.Errorf("the directory shard is empty, and node %d has lost the founding records", service.options.NodeID))
 			voters := placement.GetVoters(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard())
@@ -194,7 +189,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 	}
 	service.commit(transaction, func(isCommitted bool) {
 		if isCommitted {
-			service.id, service.erasureEpoch = service.clusterRowTimestamp, service.clusterRowTimestamp
+			service.id, service.erasureRound = service.clusterRowTimestamp, service.clusterRowTimestamp
 			service.startTime = service.options.Loop.GetMonotonicTime()
 			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.GetNodeIDs()), "shard_count", len(service.catalog.GetShardIDs()))
 			service.runTick()
@@ -203,9 +198,9 @@ func (service *service) initialize(records []*directorypb.Record) {
 	})
 }
 
-func (service *service) isServing() bool { return service.id != 0 && !service.isStopped }
+func (service *Service) isServing() bool { return service.id != 0 && !service.isStopped }
 
-func (service *service) runTick() {
+func (service *Service) runTick() {
 	if !service.isServing() {
 		return
 	}
@@ -217,12 +212,13 @@ func (service *service) runTick() {
 	service.mover.runTick()
 }
 
-func (service *service) handleRequest(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
+// HandleRequest answers request, with a redirect if the service is not serving.
+func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
 	submit := func(apply func(*transaction) *pb.Error) { service.submitChange(request.Change, apply, respond) }
 	switch {
 	// A change of a node's state needs every summary. The caller of a new service retries until they are there.
 	case !service.isServing(), request.SetNodeState != nil && !service.hasAllReports():
-		respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+		respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
 	case request.Report != nil:
 		service.handleReport(request.Report, respond)
 	case request.Register != nil:
@@ -237,7 +233,9 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 			return response
 		}})
 	case request.SetSetting != nil:
-		submit(func(transaction *transaction) *pb.Error { return transaction.setSetting(request.SetSetting) })
+		submit(func(transaction *transaction) *pb.Error {
+			return transaction.setSetting(request.SetSetting, service.options.MaxSettingBytes)
+		})
 	case request.ReadNodeId != 0:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return &directorypb.ServiceResponse{
@@ -284,14 +282,14 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 }
 
 // update queues a change that nobody waits for. If it is lost, its cause recurs.
-func (service *service) update(apply func(*transaction)) {
+func (service *Service) update(apply func(*transaction)) {
 	service.submit(operation{apply: func(transaction *transaction) *directorypb.ServiceResponse {
 		apply(transaction)
 		return nil
 	}})
 }
 
-func (service *service) submit(next operation) {
+func (service *Service) submit(next operation) {
 	if len(service.queue) >= maxQueuedOperationCount {
 		service.redirect([]operation{next})
 		return
@@ -301,7 +299,7 @@ func (service *service) submit(next operation) {
 }
 
 // writeQueued commits the queued operations together.
-func (service *service) writeQueued() {
+func (service *Service) writeQueued() {
 	if service.isWriting || !service.isServing() || len(service.queue) == 0 {
 		return
 	}
@@ -338,7 +336,7 @@ func (service *service) writeQueued() {
 	})
 }
 
-func (service *service) commit(transaction *transaction, done func(isCommitted bool)) {
+func (service *Service) commit(transaction *transaction, done func(isCommitted bool)) {
 	records := transaction.finish()
 	service.sequence++
 	request := &pb.WriteRequest{
@@ -355,7 +353,7 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 		request.Mutations = append(request.Mutations, &pb.Mutation{Key: key.GetRowKey(), Delete: true})
 	}
 	service.isWriting = true
-	service.directory.stats.WriteCount++
+	service.options.Stats.WriteCount++
 	service.options.Store.ServeDirectory(&pb.Request{Direct: true, Write: request}, func(response *pb.Response) {
 		service.options.Loop.Post(func() {
 			if service.isStopped {
@@ -384,7 +382,7 @@ func encodeRecord(record *directorypb.Record) []byte {
 	return encoded
 }
 
-func (service *service) applyRecord(record *directorypb.Record) {
+func (service *Service) applyRecord(record *directorypb.Record) {
 	service.catalog.Put(record)
 	if record.Copysets == nil && record.Fences == nil {
 		service.encodedRecords.Put(catalog.GetKey(record), record.Sequence, encodeRecord(record))
@@ -392,7 +390,7 @@ func (service *service) applyRecord(record *directorypb.Record) {
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)
 		service.nodesByToken[node.Token] = max(service.nodesByToken[node.Token], id)
-		service.directory.publishAddress(node)
+		service.options.PublishAddress(node)
 		if service.nodes[id] == nil {
 			service.nodes[id] = service.newNodeState(node)
 		}
@@ -401,3 +399,14 @@ func (service *service) applyRecord(record *directorypb.Record) {
 		service.mover.advanceMove(record.Shard.GetShardID())
 	}
 }
+
+func newUnavailableError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
+}
+
+func newInvalidError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+// CountActiveMoves returns the number of shards that are moving.
+func (service *Service) CountActiveMoves() int { return len(service.mover.moves) }

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 
 // checkSpareNodes fails unless the replicas of id, and of the other nodes that are being removed, fit above the reserves of the
 // reachable nodes. It gives each replica to the node with the most space that has none of that shard.
-func (service *service) checkSpareNodes(transaction *transaction, id identity.NodeID) *pb.Error {
+func (service *Service) checkSpareNodes(transaction *transaction, id identity.NodeID) *pb.Error {
 	spareBytes := map[identity.NodeID]uint64{}
 	for _, node := range transaction.listNodes() {
 		if summary := service.getSummary(identity.NodeID(node.Id)); catalog.IsActive(node) && summary != nil && identity.NodeID(node.Id) != id {

@@ -1,6 +1,7 @@
-package directory
+package service
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -26,7 +27,7 @@ type transaction struct {
 
 // beginTransaction numbers records from the clock, so that sequences still increase after a
 // forced recovery has lost the newest rows.
-func (service *service) beginTransaction() *transaction {
+func (service *Service) beginTransaction() *transaction {
 	return &transaction{
 		catalog: service.catalog, records: map[catalog.Key]*directorypb.Record{},
 		lastSequence: max(service.catalog.GetLastSequence(), uint64(service.options.Clock.GetPhysicalTime()),
@@ -115,5 +116,21 @@ func (transaction *transaction) finalizeVersion(version uint32) *pb.Error {
 		}
 	}
 	transaction.editCluster().Version = version
+	return nil
+}
+
+func (transaction *transaction) setSetting(request *directorypb.SetSettingRequest, maxBytes int) *pb.Error {
+	setting := request.Setting
+	if len(setting.GetValue()) > maxBytes {
+		return newInvalidError("setting %q has %d bytes, above the limit of %d", setting.Name, len(setting.Value), maxBytes)
+	}
+	old := transaction.get(catalog.GetSettingKey(setting.GetName()))
+	switch {
+	case bytes.Equal(old.GetSetting().GetValue(), setting.GetValue()):
+	case old.GetSequence() != request.ExpectedSequence:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "setting %q changed concurrently", setting.GetName())
+	default:
+		transaction.put(&directorypb.Record{Setting: setting})
+	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"time"
@@ -22,7 +22,7 @@ type faultPeriod struct {
 }
 
 // observeFaults runs before summary replaces the node's previous one.
-func (service *service) observeFaults(state *nodeState, summary *directorypb.NodeSummary) {
+func (service *Service) observeFaults(state *nodeState, summary *directorypb.NodeSummary) {
 	hasRestarted := state.summary != nil && state.summary.BootId != summary.BootId
 	if !hasRestarted && !summary.IsDegraded {
 		return
@@ -35,8 +35,8 @@ func (service *service) observeFaults(state *nodeState, summary *directorypb.Nod
 	faults.endTime = now + service.getRecoveryDuration()
 }
 
-func (service *service) getRecoveryDuration() time.Duration {
-	return max(liveness.Probation, service.options.Tuning.RepairDelay/recoveryDivisor)
+func (service *Service) getRecoveryDuration() time.Duration {
+	return max(liveness.Probation, service.options.RepairDelay/recoveryDivisor)
 }
 
 // getSilence returns the time since the node's last report to any service.
@@ -50,8 +50,8 @@ func (state *nodeState) getSilence(now time.Duration) time.Duration {
 // needsReplacement reports whether a node has been unreachable, degraded or restarting for the repair delay. A node
 // that has lost its copysets does not get another delay from a new service. One that still reports is replaced
 // only if five healthy nodes remain.
-func (service *service) needsReplacement(id identity.NodeID, hasLostCopysets bool) bool {
-	state, now, delay := service.nodes[id], service.options.Loop.GetMonotonicTime(), service.options.Tuning.RepairDelay
+func (service *Service) needsReplacement(id identity.NodeID, hasLostCopysets bool) bool {
+	state, now, delay := service.nodes[id], service.options.Loop.GetMonotonicTime(), service.options.RepairDelay
 	if service.getSummary(id) == nil && (state.getSilence(now) > delay || hasLostCopysets) {
 		return true
 	}

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"time"
@@ -46,7 +46,7 @@ func getCostDuration(cost int) time.Duration {
 
 // queueFeed answers report in its turn. It takes the position of an earlier report of the node,
 // whose call has timed out.
-func (service *service) queueFeed(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
+func (service *Service) queueFeed(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	queue, node := &service.feeds, identity.NodeID(report.Summary.NodeId)
 	if queue.reports == nil {
 		queue.reports = map[identity.NodeID]waitingReport{}
@@ -60,7 +60,7 @@ func (service *service) queueFeed(report *directorypb.Report, respond func(*dire
 	}
 }
 
-func (service *service) sendFeeds() {
+func (service *Service) sendFeeds() {
 	queue, now := &service.feeds, service.options.Loop.GetMonotonicTime()
 	queue.isScheduled, queue.paidTime = false, max(queue.paidTime, now-maxFeedCredit)
 	for len(queue.nodes) > 0 {
@@ -74,7 +74,7 @@ func (service *service) sendFeeds() {
 		delete(queue.reports, queue.nodes[0])
 		queue.nodes = queue.nodes[1:]
 		if !service.isServing() {
-			waiting.respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+			waiting.respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
 			continue
 		}
 		feed, cost := service.makeFeed(waiting.report, pageCost)
@@ -85,8 +85,8 @@ func (service *service) sendFeeds() {
 
 // makeFeed returns the changes that the report's node lacks, until they cost pageCost: the records
 // first, and then the leader hints.
-func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
-	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad}
+func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
+	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureRound, ClusterLoad: service.clusterLoad}
 	if clock := service.options.Clock; clock.HasReference() {
 		feed.ClockTimestamp = uint64(clock.GetReferenceTime())
 	}
@@ -99,7 +99,7 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 		feed.Records = append(feed.Records, record)
 		cost += 1 + len(record)/recordBytesPerCost
 	}
-	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
+	service.options.Stats.SentRecordCount += uint64(len(feed.Records))
 	if !feed.HasMore {
 		service.nodes[identity.NodeID(report.Summary.NodeId)].sentSequence = service.catalog.GetLastSequence()
 	}
@@ -113,7 +113,7 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.GetSequence(identity.ShardID(hint.ShardId))
 		cost += hintCost
 	}
-	isDedicated := service.directory.isDedicatedLeader()
+	isDedicated := service.options.IsDedicatedLeader()
 	for _, peer := range report.PeerIds {
 		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() && (!isDedicated || peer != uint32(service.options.NodeID)) {
 			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
@@ -123,7 +123,7 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 }
 
 // countLaggingNodes returns the number of reachable nodes that were not yet sent the record with sequence.
-func (service *service) countLaggingNodes(sequence uint64) (count uint32) {
+func (service *Service) countLaggingNodes(sequence uint64) (count uint32) {
 	for node, state := range service.nodes {
 		if state.sentSequence < sequence && service.getSummary(node) != nil {
 			count++

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"fmt"
@@ -19,14 +19,22 @@ import (
 
 const fleetNodeCount, fleetShardCount = 900, 9000
 
-// newFleetService returns a service without a store, which has the records and leaders of a large fleet.
-func newFleetService(process *simenv.Process) *service {
+// routeStore implements only GetRoute.
+type routeStore struct{ Store }
+
+func (routeStore) GetRoute(id identity.ShardID) *pb.Route {
+	return &pb.Route{Shard: &pb.ShardDescriptor{Id: uint64(id)}}
+}
+
+// newFleetService returns a service without rows, which has the records and leaders of a large fleet.
+func newFleetService(process *simenv.Process) *Service {
 	clock := hlc.NewClock(process, time.Second)
-	directory := &Directory{options: Options{
-		Loop: process, Executor: process, Clock: clock, Transport: process.NewTransport(1, "", clock),
-		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{}.applyDefaults(),
-	}}
-	service := newService(directory, 1)
+	transport := process.NewTransport(1, "", clock)
+	service := newService(Options{
+		Loop: process, Executor: process, Clock: clock, Store: routeStore{}, Logger: slog.New(slog.DiscardHandler),
+		RepairDelay: 5 * time.Minute, Stats: &Stats{}, IsDedicatedLeader: func() bool { return false },
+		PublishAddress: func(node *directorypb.NodeRecord) { transport.SetAddress(identity.NodeID(node.Id), node.Address) },
+	}, 1)
 	service.id = 1
 	for _, record := range makeFleetRecords() {
 		service.applyRecord(record)
@@ -114,7 +122,7 @@ func BenchmarkServiceStep(b *testing.B) {
 		run  func()
 	}{
 		{"load records", func() {
-			started := newService(service.directory, 1)
+			started := newService(service.options, 1)
 			for _, record := range records {
 				started.applyRecord(record)
 			}

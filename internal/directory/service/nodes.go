@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -7,7 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-func (service *service) registerNode(transaction *transaction, request *directorypb.NodeRecord) *directorypb.ServiceResponse {
+func (service *Service) registerNode(transaction *transaction, request *directorypb.NodeRecord) *directorypb.ServiceResponse {
 	if request.Token == "" || request.Address == "" {
 		return &directorypb.ServiceResponse{Error: newInvalidError("a node needs a token and an address to join")}
 	}
@@ -37,7 +37,7 @@ func (service *service) registerNode(transaction *transaction, request *director
 	return &directorypb.ServiceResponse{NodeId: uint32(id)}
 }
 
-func (service *service) setNodeState(transaction *transaction, request *pb.SetNodeStateRequest) *pb.Error {
+func (service *Service) setNodeState(transaction *transaction, request *pb.SetNodeStateRequest) *pb.Error {
 	id := identity.NodeID(request.NodeId)
 	node := transaction.getNode(id)
 	switch {
@@ -74,7 +74,7 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 }
 
 // checkDecommission fails unless the other nodes can take the replicas of id.
-func (service *service) checkDecommission(transaction *transaction, id identity.NodeID) *pb.Error {
+func (service *Service) checkDecommission(transaction *transaction, id identity.NodeID) *pb.Error {
 	var remainingCount int
 	for _, node := range transaction.listNodes() {
 		if identity.NodeID(node.Id) != id && catalog.IsActive(node) && service.getSummary(identity.NodeID(node.Id)) != nil {
@@ -98,7 +98,7 @@ func (service *service) checkDecommission(transaction *transaction, id identity.
 
 // finishDecommissions marks the nodes that have no replica left, and those whose files hold no row.
 // A decommissioned node that is unreachable delays erasure until its disk is declared destroyed.
-func (service *service) finishDecommissions() {
+func (service *Service) finishDecommissions() {
 	var replicaCounts map[identity.NodeID]int
 	for _, id := range service.catalog.GetNodeIDs() {
 		node, summary := service.catalog.GetNode(id), service.getSummary(id)
@@ -122,4 +122,28 @@ func (service *service) finishDecommissions() {
 			}
 		})
 	}
+}
+
+// hasLearnedRemoval reports whether node is removed, and made its latest report after it learned that.
+func (service *Service) hasLearnedRemoval(node identity.NodeID) bool {
+	record := service.catalog.Get(catalog.GetKey(&directorypb.Record{Node: service.catalog.GetNode(node)}))
+	return catalog.IsRemoved(record.Node) && service.nodes[node].recordSequence >= record.Sequence
+}
+
+// listDescriptors returns the recorded descriptors and that of the directory shard, which is known before the first report.
+func (service *Service) listDescriptors() []*pb.ShardDescriptor {
+	descriptors := []*pb.ShardDescriptor{service.options.Store.GetRoute(identity.DirectoryShardID).GetShard()}
+	for _, shardID := range service.catalog.GetShardIDs() {
+		descriptors = append(descriptors, service.catalog.GetShard(shardID))
+	}
+	return descriptors
+}
+
+// getReplicationFactor returns the highest number of voters of a shard. Shards differ only if their cluster was upgraded while it grew.
+func (service *Service) getReplicationFactor() int {
+	replicationFactor := 1
+	for _, descriptor := range service.listDescriptors() {
+		replicationFactor = max(replicationFactor, descriptor.CountVoters())
+	}
+	return replicationFactor
 }

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"time"
@@ -15,7 +15,7 @@ import (
 const faultWriteDivisor = 8
 
 // newNodeState continues the faults that earlier services have stored in record.
-func (service *service) newNodeState(record *directorypb.NodeRecord) *nodeState {
+func (service *Service) newNodeState(record *directorypb.NodeRecord) *nodeState {
 	now, physicalTime := service.options.Loop.GetMonotonicTime(), service.options.Clock.GetPhysicalTime()
 	getAge := func(timestamp uint64) time.Duration { return max(0, time.Duration(uint64(physicalTime)-timestamp)) }
 	state := &nodeState{reportTime: now}
@@ -33,7 +33,7 @@ func (service *service) newNodeState(record *directorypb.NodeRecord) *nodeState 
 }
 
 // storeFaults updates the records of the nodes whose faults have begun, lasted or ended.
-func (service *service) storeFaults() {
+func (service *Service) storeFaults() {
 	now, physicalTime := service.options.Loop.GetMonotonicTime(), service.options.Clock.GetPhysicalTime()
 	getTimestamp := func(time time.Duration) uint64 { return uint64(physicalTime.Add(time - now)) }
 	for _, id := range service.catalog.GetNodeIDs() {
@@ -49,7 +49,7 @@ func (service *service) storeFaults() {
 		}
 		if now >= faults.endTime {
 			period = nil
-		} else if period == nil || faults.lastTime-faults.storedTime > service.options.Tuning.RepairDelay/faultWriteDivisor {
+		} else if period == nil || faults.lastTime-faults.storedTime > service.options.RepairDelay/faultWriteDivisor {
 			faults.storedTime = faults.lastTime
 			period = &directorypb.FaultPeriod{
 				FirstTimestamp: getTimestamp(faults.firstTime), LastTimestamp: getTimestamp(faults.lastTime), HasRestarted: faults.hasRestarted,
@@ -61,7 +61,7 @@ func (service *service) storeFaults() {
 	}
 }
 
-func (service *service) writeFaults(id identity.NodeID, unreachableTimestamp uint64, period *directorypb.FaultPeriod) {
+func (service *Service) writeFaults(id identity.NodeID, unreachableTimestamp uint64, period *directorypb.FaultPeriod) {
 	service.update(func(transaction *transaction) {
 		if catalog.IsActive(transaction.getNode(id)) {
 			node := transaction.editNode(id)

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"bytes"
@@ -49,7 +49,7 @@ func (job *preSplitJob) isRunning() bool {
 // mover runs the planner on the executor, and orders shard leaders to carry out its moves, one
 // replica at a time. It stores only the copysets: the next service plans from those and the descriptors.
 type mover struct {
-	*service
+	*Service
 	copysets []placement.Copyset
 	topology *placement.Topology
 	moves    map[identity.ShardID]placement.Copyset
@@ -65,9 +65,9 @@ type mover struct {
 	history      *placement.History
 }
 
-func newMover(service *service) *mover {
+func newMover(service *Service) *mover {
 	return &mover{
-		service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
+		Service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
 		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(), history: placement.NewHistory(),
 	}
 }
@@ -126,7 +126,7 @@ func (mover *mover) startPlan(now time.Duration) {
 	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
 	input := placement.Input{
 		Topology: mover.topology, Copysets: mover.copysets, Shards: make([]placement.Shard, len(mover.catalog.GetShardIDs())),
-		CanBalance: !mover.options.Tuning.DisableBalancing && now-mover.balancedTime >= balanceDelay,
+		CanBalance: !mover.options.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
 	for index, shardID := range mover.catalog.GetShardIDs() {
 		usage := mover.usages[shardID]
@@ -184,7 +184,7 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 
 func (mover *mover) startMove(shardID identity.ShardID, target placement.Copyset) {
 	mover.options.Logger.Info("moving shard", "shard", shardID, "from", placement.GetVoters(mover.catalog.GetShard(shardID)), "to", target)
-	mover.directory.stats.StartedMoveCount++
+	mover.options.Stats.StartedMoveCount++
 	mover.moves[shardID] = target
 	mover.advanceMove(shardID)
 }
@@ -221,7 +221,7 @@ func (mover *mover) sendOrder(descriptor *pb.ShardDescriptor, order *directorypb
 	order.ShardId, order.Generation = descriptor.Id, descriptor.Generation
 	sent := sentOrder{generation: descriptor.Generation, repeatTime: mover.options.Loop.GetMonotonicTime() + orderRepeatDelay}
 	mover.orders[shardID] = sent
-	mover.directory.callAgentByAnyPath(leader, &directorypb.AgentRequest{Order: order}, orderRepeatDelay, func(response *directorypb.AgentResponse) {
+	mover.options.CallAgent(leader, &directorypb.AgentRequest{Order: order}, orderRepeatDelay, func(response *directorypb.AgentResponse) {
 		if response.Error != nil && mover.orders[shardID] == sent {
 			mover.options.Logger.Debug("shard order failed", "shard", shardID, "node", leader, "error", response.Error)
 			delete(mover.orders, shardID)

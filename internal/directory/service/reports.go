@@ -1,7 +1,8 @@
-package directory
+package service
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,14 +16,19 @@ import (
 // missedReportCount is the number of report intervals without a report after which a node is unreachable.
 const missedReportCount = 4
 
+// GetReportInterval keeps the service at or below 500 periodic reports per second.
+func GetReportInterval(nodeCount int) time.Duration {
+	return max(time.Second, time.Duration(nodeCount)*2*time.Millisecond)
+}
+
 // nodeState is what the service knows of a node from its latest report.
 type nodeState struct {
 	// summary is nil before the first report.
 	summary    *directorypb.NodeSummary
 	erasure    *directorypb.ErasureReport
 	watermarks *directorypb.Watermarks
-	// firstEpoch is above every epoch that an earlier process of the node has learned.
-	firstEpoch uint64
+	// firstRound is above every round that an earlier process of the node has learned.
+	firstRound uint64
 	// reportTime is, before the first report, when the service learned of the node.
 	reportTime time.Duration
 	// earlierSilence is, before the first report, for how long the node had been unreachable at reportTime.
@@ -43,12 +49,12 @@ func (state *nodeState) isOutdated(report *directorypb.Report) bool {
 		cmp.Compare(report.Erasure.GetServiceId(), state.erasure.ServiceId), cmp.Compare(report.Erasure.GetEpoch(), state.erasure.Epoch)) < 0
 }
 
-func (service *service) getReportTimeout() time.Duration {
-	return missedReportCount * getReportInterval(len(service.catalog.GetNodeIDs()))
+func (service *Service) getReportTimeout() time.Duration {
+	return missedReportCount * GetReportInterval(len(service.catalog.GetNodeIDs()))
 }
 
 // getSummary returns nil if node is unreachable.
-func (service *service) getSummary(node identity.NodeID) *directorypb.NodeSummary {
+func (service *Service) getSummary(node identity.NodeID) *directorypb.NodeSummary {
 	state := service.nodes[node]
 	if state == nil || service.options.Loop.GetMonotonicTime()-state.reportTime > service.getReportTimeout() {
 		return nil
@@ -57,7 +63,7 @@ func (service *service) getSummary(node identity.NodeID) *directorypb.NodeSummar
 }
 
 // hasAllReports reports whether a node without a summary is unreachable, and not merely late.
-func (service *service) hasAllReports() bool {
+func (service *Service) hasAllReports() bool {
 	if service.options.Loop.GetMonotonicTime()-service.startTime > service.getReportTimeout() {
 		return true
 	}
@@ -69,14 +75,14 @@ func (service *service) hasAllReports() bool {
 	return true
 }
 
-func (service *service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
+func (service *Service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	id := identity.NodeID(report.Summary.GetNodeId())
 	node := service.catalog.GetNode(id)
 	if node == nil {
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
 	}
-	service.directory.stats.ServedReportCount++
+	service.options.Stats.ServedReportCount++
 	state := service.nodes[id]
 	if state.isOutdated(report) {
 		respond(&directorypb.ServiceResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "node %d has sent a later report", id)})
@@ -124,7 +130,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 }
 
 // computeClusterLoad divides the load of all nodes among those that can take it.
-func (service *service) computeClusterLoad() {
+func (service *Service) computeClusterLoad() {
 	if !service.hasAllReports() {
 		return
 	}
@@ -143,7 +149,7 @@ func (service *service) computeClusterLoad() {
 	service.clusterLoad = load
 }
 
-func (service *service) listSummaries() *directorypb.ServiceResponse {
+func (service *Service) listSummaries() *directorypb.ServiceResponse {
 	if !service.hasAllReports() {
 		return &directorypb.ServiceResponse{Error: newUnavailableError("the directory's leader is new, and not every node has reported")}
 	}
@@ -156,7 +162,7 @@ func (service *service) listSummaries() *directorypb.ServiceResponse {
 	return response
 }
 
-func (service *service) listUsages() *directorypb.ServiceResponse {
+func (service *Service) listUsages() *directorypb.ServiceResponse {
 	response := &directorypb.ServiceResponse{}
 	for _, shardID := range service.catalog.GetShardIDs() {
 		if usage := service.usages[shardID]; usage != nil {
@@ -164,4 +170,23 @@ func (service *service) listUsages() *directorypb.ServiceResponse {
 		}
 	}
 	return response
+}
+
+// CountOfflineShards returns the number of shards in records none of whose nodes reports.
+func (service *Service) CountOfflineShards(records *catalog.Catalog) (count int) {
+	oldestReportTime := service.options.Loop.GetMonotonicTime() - service.getReportTimeout()
+	for _, shardID := range records.GetShardIDs() {
+		if !slices.ContainsFunc(records.GetShard(shardID).Replicas, func(replica *pb.ReplicaDescriptor) bool {
+			node := service.nodes[replica.GetNode()]
+			return node == nil || node.reportTime >= oldestReportTime
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetReportedErasureRound returns the round in the last accepted report of node, which is registered.
+func (service *Service) GetReportedErasureRound(node identity.NodeID) uint64 {
+	return service.nodes[node].erasure.GetEpoch()
 }

@@ -1,4 +1,4 @@
-package directory
+package service
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/directory/erasure"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -15,7 +16,7 @@ import (
 
 // The cluster's watermarks never decrease. A node that reports lower ones, as after its disk was
 // restored, has regressed. Its record says so from before the report is answered, whatever becomes of
-// the node or the service, until an epoch that began later shows that no node has such files.
+// the node or the service, until a round that began later shows that no node has such files.
 
 const (
 	// maxWatermarkBytes bounds the lagging spans in the cluster record, which every write replaces. The holds take up to
@@ -24,30 +25,11 @@ const (
 	maxEndedRegressionCount = 32
 )
 
-// GetErasureEvidence calls done with evidence that includes every regression whose report the
-// service answered before the call. The node then has every record that was written before the call.
-func (directory *Directory) GetErasureEvidence(done func(*directorypb.ErasureEvidence, *pb.Error)) {
-	directory.callService(&directorypb.ServiceRequest{GetErasureEvidence: true}, callTimeout, func(response *directorypb.ServiceResponse) {
-		directory.waitForSequence(response.RecordSequence, response.Error, func(failure *pb.Error) { done(response.ErasureEvidence, failure) })
-	})
-}
-
-// GetWatermarks returns this node's copy of the cluster's watermarks, lowered by every regression.
-func (directory *Directory) GetWatermarks() watermark.Map {
-	marks := directory.catalog.GetCluster().GetWatermarkMap()
-	for _, node := range directory.ListNodes() {
-		if node.RegressedWatermarks != nil {
-			marks = watermark.ComputeMin(marks, node.RegressedWatermarks.ToMap())
-		}
-	}
-	return marks
-}
-
 // collectErasureEvidence first confirms the leadership, so that no later service has recorded a regression.
-func (service *service) collectErasureEvidence(respond func(*directorypb.ServiceResponse)) {
+func (service *Service) collectErasureEvidence(respond func(*directorypb.ServiceResponse)) {
 	service.options.Store.ReadState(identity.DirectoryShardID, nil, func(_ *shard.State, failure *pb.Error) {
 		if failure != nil || !service.isServing() {
-			respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+			respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
 			return
 		}
 		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.GetCluster().GetWatermarkMap())}
@@ -59,7 +41,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			case node.IsErased:
 				continue
 			case service.getSummary(id) != nil:
-				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.fencedNode
+				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.invalidatingNode
 			case !hasAllReports: // It may merely be late.
 				described.Reported = evidence.Cluster
 			}
@@ -72,17 +54,17 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 }
 
 // observeWatermarks calls done with nil after it has durably recorded the node's regression, if any, or with a redirect.
-func (service *service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
+func (service *Service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
 	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
 	node := service.catalog.GetNode(id)
-	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetWatermarkMap(), service.epochWatermarks)
+	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetWatermarkMap(), service.roundWatermarks)
 	if node.IsErased || !catalog.IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
 		assumed = watermark.MakeUnlimited()
 	}
 	service.nodes[id].watermarks = report.Watermarks
 	isRegressed := marks.IsBelow(assumed)
 	if isRegressed || report.Erasure == nil && !node.IsErased {
-		service.fenceEpoch(id)
+		service.skipRound(id)
 	}
 	if !isRegressed || node.RegressedWatermarks != nil && service.erasureWriteCount == 0 && !marks.IsBelow(node.RegressedWatermarks.ToMap()) {
 		done(nil)
@@ -99,23 +81,23 @@ func (service *service) observeWatermarks(report *directorypb.Report, done func(
 	}, done)
 }
 
-// fenceEpoch skips an epoch, so that no result depends on a report that node made before now. An
+// skipRound skips a round, so that no result depends on a report that node made before now. An
 // earlier process of the node, whose reports may still be in flight, may have had another disk.
-func (service *service) fenceEpoch(node identity.NodeID) {
-	service.erasureEpoch += 2
-	service.nodes[node].firstEpoch, service.fencedNode = service.erasureEpoch, node
+func (service *Service) skipRound(node identity.NodeID) {
+	service.erasureRound += 2
+	service.nodes[node].firstRound, service.invalidatingNode = service.erasureRound, node
 }
 
 // hasNoRows reports whether the latest process of node that the service knows of has reported that.
-func (service *service) hasNoRows(node identity.NodeID) bool {
+func (service *Service) hasNoRows(node identity.NodeID) bool {
 	state := service.nodes[node]
 	return service.getSummary(node) != nil && state.watermarks.ToMap().GetLowest() == hlc.MaxTimestamp &&
-		state.erasure.GetEpoch() >= max(state.firstEpoch, service.id)
+		state.erasure.GetEpoch() >= max(state.firstRound, service.id)
 }
 
-// writeErasure changes records, and calls done with nil or a redirect. No epoch ends in the meantime,
+// writeErasure changes records, and calls done with nil or a redirect. No round ends in the meantime,
 // because the change may add a node to it.
-func (service *service) writeErasure(apply func(*transaction), done func(redirect *directorypb.ServiceResponse)) {
+func (service *Service) writeErasure(apply func(*transaction), done func(redirect *directorypb.ServiceResponse)) {
 	service.erasureWriteCount++
 	service.submit(operation{
 		apply: func(transaction *transaction) *directorypb.ServiceResponse {
@@ -129,7 +111,7 @@ func (service *service) writeErasure(apply func(*transaction), done func(redirec
 	})
 }
 
-func (service *service) advanceErasure() {
+func (service *Service) advanceErasure() {
 	var reports []*directorypb.ErasureReport
 	var regressedIDs []identity.NodeID
 	for _, id := range service.catalog.GetNodeIDs() {
@@ -139,7 +121,7 @@ func (service *service) advanceErasure() {
 			}
 		}
 	}
-	result, isComplete := closeEpoch(service.erasureEpoch, reports)
+	result, isComplete := erasure.CloseRound(service.erasureRound, reports)
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
 	}
@@ -147,10 +129,10 @@ func (service *service) advanceErasure() {
 		result = watermark.Map{} // Disks that no member knows of may still be in a predecessor.
 	}
 	if result.Base != 0 {
-		service.fencedNode = 0
+		service.invalidatingNode = 0
 	}
 	widened := service.widenToShards(result)
-	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, widened
+	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
 	previous := service.catalog.GetCluster().GetWatermarkMap()
 	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(widened) {
 		return
@@ -166,7 +148,7 @@ func (service *service) advanceErasure() {
 }
 
 // widenToShards prepares watermarks for storage. The bounds of a lagging table are keys of rows, which may be purged.
-func (service *service) widenToShards(marks watermark.Map) watermark.Map {
+func (service *Service) widenToShards(marks watermark.Map) watermark.Map {
 	return marks.Widen(func(span keyspan.Span) keyspan.Span {
 		segments := service.options.Routes.GetSegments(span)
 		return keyspan.Span{Start: segments[0].Span.Start, End: segments[len(segments)-1].Span.End}
@@ -208,7 +190,7 @@ func addEndedRegression(ended []*directorypb.EndedRegression, latest *directoryp
 
 // forgetReplacedDisks ends the regression of a node that ran after its disk was declared destroyed, once a
 // new node has joined at its address after that run. That is the remedy that the node prints as it stops.
-func (service *service) forgetReplacedDisks() {
+func (service *Service) forgetReplacedDisks() {
 	nodes := service.catalog.ListNodes()
 	for index, node := range nodes {
 		isReplacement := func(later *directorypb.NodeRecord) bool {

@@ -1,0 +1,50 @@
+package directory
+
+import (
+	"github.com/wilvane/tidemark/internal/directory/service"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// startService runs the service if shardID, which this node now leads, is the directory shard.
+func (directory *Directory) startService(shardID identity.ShardID) {
+	if shardID != identity.DirectoryShardID || directory.service != nil {
+		return
+	}
+	options := &directory.options
+	directory.service = service.Start(service.Options{
+		NodeID: options.NodeID, Recoveries: options.Recoveries, MaxSettingBytes: MaxSettingBytes,
+		RepairDelay: options.Tuning.RepairDelay, DisableBalancing: options.Tuning.DisableBalancing,
+		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store, Routes: options.Routes,
+		AgentCatalog: directory.catalog, Random: options.Random, Logger: options.Logger, Stats: &directory.serviceStats,
+		GetSeed: directory.GetSeed, PublishAddress: directory.publishAddress, CheckAddress: directory.addressChecker,
+		CallAgent: directory.callAgentByAnyPath, IsDedicatedLeader: directory.isDedicatedLeader,
+		SendSeed: func(node identity.NodeID, seed *Seed) { seedMethod.Notify(options.Endpoint, node, seed) },
+		Restart: func() {
+			directory.stopService(shardID)
+			directory.startService(shardID)
+		},
+	})
+}
+
+func (directory *Directory) stopService(shardID identity.ShardID) {
+	running := directory.service
+	if shardID != identity.DirectoryShardID || running == nil {
+		return
+	}
+	directory.service = nil
+	running.Stop()
+}
+
+// isDedicatedLeader reports whether this node runs the service for so many nodes that it should lead no data shard.
+func (directory *Directory) isDedicatedLeader() bool {
+	return directory.service != nil && len(directory.catalog.GetNodeIDs()) >= directory.options.Tuning.DedicatedLeaderNodeCount
+}
+
+// CountOfflineShards returns the number of shards none of whose nodes reports, so that no replica can
+// say that it lacks a leader. It is zero unless this node leads the directory.
+func (directory *Directory) CountOfflineShards() int {
+	if directory.service == nil {
+		return 0
+	}
+	return directory.service.CountOfflineShards(directory.catalog)
+}
