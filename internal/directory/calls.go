@@ -172,7 +172,7 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 	case request.Order != nil:
 		directory.executeOrder(request.Order, respondWithError)
 	case request.Offer != nil:
-		directory.balancer.handleOffer(request.Offer, respond)
+		directory.balancer.HandleOffer(request.Offer, respond)
 	case request.Drain != nil:
 		directory.handleDrain(request.Drain, respondWithError)
 	default:

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/balancer"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/directory/service"
@@ -90,14 +91,14 @@ type Directory struct {
 	search        serviceSearch
 	changes       changeState
 
-	admission      admissionState
+	confirmation   confirmationState
 	loggedState    pb.NodeState
 	addressChecker AddressChecker
 
 	cacheFile *cacheFile
 	reporter  *reporter
-	meter     *usageMeter
-	balancer  *balancer
+	meter     *balancer.Meter
+	balancer  *balancer.Balancer
 	// service is nil unless this node leads the directory shard.
 	service      *service.Service
 	serviceStats service.Stats
@@ -115,11 +116,18 @@ func Open(options Options) (*Directory, error) {
 		seedAddresses: map[identity.NodeID]string{},
 		watchers:      map[string][]func([]byte){},
 		changes:       newChangeState(),
-		meter:         newUsageMeter(options.Loop),
+		meter:         balancer.NewMeter(options.Loop),
 	}
 	directory.cacheFile = &cacheFile{directory: directory}
 	directory.reporter = newReporter(directory)
-	directory.balancer = newBalancer(directory)
+	directory.balancer = balancer.New(balancer.Options{
+		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
+		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
+		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader,
+		CallService: func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse)) {
+			directory.callService(request, callTimeout, done)
+		},
+	}, directory.meter)
 
 	cached, err := directory.cacheFile.read()
 	if errors.Is(err, statefile.ErrDamaged) {
@@ -241,7 +249,8 @@ func (directory *Directory) GetErasedThrough() hlc.Timestamp {
 
 // GetStats returns the current counters.
 func (directory *Directory) GetStats() Stats {
-	stats := directory.stats
+	stats, balancerStats := directory.stats, directory.balancer.GetStats()
+	stats.SplitCount, stats.TransferCount = balancerStats.SplitCount, balancerStats.TransferCount
 	stats.ServedReportCount, stats.SentRecordCount = directory.serviceStats.ServedReportCount, directory.serviceStats.SentRecordCount
 	stats.WriteCount, stats.StartedMoveCount = directory.serviceStats.WriteCount, directory.serviceStats.StartedMoveCount
 	if directory.service != nil {

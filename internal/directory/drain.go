@@ -36,7 +36,7 @@ func (directory *Directory) describeDrain() string {
 }
 
 func (directory *Directory) handleDrain(request *pb.DrainNodeRequest, done func(*pb.Error)) {
-	directory.admitLocalChange(&Change{Fence: request.Fence, Object: directory.describeDrain()}, func(failure *pb.Error) {
+	directory.acceptLocalChange(&Change{Fence: request.Fence, Object: directory.describeDrain()}, func(failure *pb.Error) {
 		switch {
 		case failure != nil:
 			done(failure)

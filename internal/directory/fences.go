@@ -52,9 +52,9 @@ func (directory *Directory) RecordChange(change *Change, done func(*pb.Error)) {
 	})
 }
 
-// admitLocalChange succeeds if this process may execute change at once. The log orders the change against those
-// of other processes, and localTokens against those that this one has admitted while the response was under way.
-func (directory *Directory) admitLocalChange(change *Change, done func(*pb.Error)) {
+// acceptLocalChange succeeds if this process may execute change at once. The log orders the change against those
+// of other processes, and localTokens against those that this one has accepted while the response was under way.
+func (directory *Directory) acceptLocalChange(change *Change, done func(*pb.Error)) {
 	if change.Fence == nil {
 		done(nil)
 		return

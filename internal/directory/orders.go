@@ -77,7 +77,7 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		})
 	case order.Fence != nil:
 		change := &Change{Fence: order.Fence, Object: fmt.Sprintf("the leadership of shard %d", shardID)}
-		directory.admitLocalChange(change, func(failure *pb.Error) {
+		directory.acceptLocalChange(change, func(failure *pb.Error) {
 			switch {
 			case failure != nil:
 				done(failure)
@@ -95,7 +95,7 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		options.Store.CancelMove(shardID)
 		done(nil)
 	case len(order.SplitKeys) > 0:
-		directory.balancer.splitShard(shardID, order.SplitKeys, "command", func(_ []identity.ShardID, failure *pb.Error) { done(failure) })
+		directory.balancer.SplitShard(shardID, order.SplitKeys, "command", func(_ []identity.ShardID, failure *pb.Error) { done(failure) })
 	case identity.NodeID(order.LeaderNodeId) == options.NodeID:
 		done(nil)
 	case !options.Liveness.CanLead(identity.NodeID(order.LeaderNodeId)):

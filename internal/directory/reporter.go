@@ -59,7 +59,7 @@ func (reporter *reporter) runTick() {
 		}
 	}
 	replicas := reporter.options.Store.ListReplicas()
-	reporter.meter.measure(replicas)
+	reporter.meter.Measure(replicas)
 	reporter.measuredLeaders = nil
 	for _, replica := range replicas {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
@@ -125,7 +125,7 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 		reporter.hasFailed = response.Error != nil
 		if reporter.hasFailed {
 			reporter.stats.FailedReportCount++
-			reporter.meter.forgetReports()
+			reporter.meter.ForgetReports()
 		} else {
 			reporter.estimateTime(hlc.Timestamp(response.Feed.GetClockTimestamp()), reporter.options.Loop.GetMonotonicTime()-sendTime)
 			reporter.applyFeed(response.Feed)
@@ -159,7 +159,7 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 	report := &directorypb.Report{
 		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
-		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.GetReport(),
+		Usages: reporter.meter.TakeChanges(replicas), Erasure: reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
@@ -215,7 +215,7 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 		summary.Bytes += uint64(replica.Bytes)
 		if replica.IsLeader {
 			summary.LeaderCount++
-			summary.RequestRate += directory.meter.getRequestRate(replica.Descriptor.GetShardID())
+			summary.RequestRate += directory.meter.GetRequestRate(replica.Descriptor.GetShardID())
 		}
 	}
 	return summary
@@ -226,7 +226,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		// A new service knows no leaders or usages.
 		reporter.serviceID, reporter.isRequested = feed.ServiceId, true
 		clear(reporter.hints)
-		reporter.meter.forgetReports()
+		reporter.meter.ForgetReports()
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
 	for _, encoded := range feed.Records {
@@ -250,9 +250,9 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	}
 	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)
 	reporter.isSynced = reporter.isSynced || !feed.HasMore
-	reporter.balancer.observeLoads(feed)
+	reporter.balancer.ObserveLoads(feed)
 	if leaders := reporter.measuredLeaders; leaders != nil {
 		reporter.measuredLeaders = nil
-		reporter.balancer.run(leaders)
+		reporter.balancer.Run(leaders)
 	}
 }

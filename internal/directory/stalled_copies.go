@@ -13,7 +13,7 @@ const copyStallTimeout = 20 * time.Second
 // A node without replicas syncs no log, so nothing else reveals its stalled disk.
 func (reporter *reporter) hasStalledCopy() bool {
 	now := reporter.options.Loop.GetMonotonicTime()
-	isStalled := reporter.admission.isSaving && now-reporter.admission.saveStartTime >= copyStallTimeout
+	isStalled := reporter.confirmation.isSaving && now-reporter.confirmation.saveStartTime >= copyStallTimeout
 	startTimes := map[store.SnapshotWrite]time.Duration{}
 	for _, write := range reporter.options.Store.ListSnapshotWrites() {
 		startTime, isKnown := reporter.snapshotWriteTimes[write]

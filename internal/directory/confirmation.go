@@ -18,9 +18,9 @@ import (
 // fence. It refuses a new replica according to its own record, and the service stops waiting for its
 // erasure only after it has reported that it knows of its removal.
 
-// admissionState is the result of a linearizable read of the node's record, once for each process. The
+// confirmationState is the result of a linearizable read of the node's record, once for each process. The
 // cache file may be old, and a deposed service may still answer reports.
-type admissionState struct {
+type confirmationState struct {
 	confirmed *directorypb.NodeRecord
 	// hasCurrentCatalog is set once the cache file has every record from before the process started.
 	hasCurrentCatalog, isReading bool
@@ -31,17 +31,17 @@ type admissionState struct {
 }
 
 // IsNodeRemoved reports whether this node knows that it was removed from the cluster. It may run on any goroutine.
-func (directory *Directory) IsNodeRemoved() bool { return directory.admission.isRemoved.Load() }
+func (directory *Directory) IsNodeRemoved() bool { return directory.confirmation.isRemoved.Load() }
 
 func (directory *Directory) observeOwnRecord(record *directorypb.NodeRecord) {
 	if catalog.IsRemoved(record) {
-		directory.admission.isRemoved.Store(true)
+		directory.confirmation.isRemoved.Store(true)
 	}
 }
 
 // ConfirmNodeRecord succeeds once IsNodeRemoved reflects any removal from before the process started.
 func (directory *Directory) ConfirmNodeRecord(done func(*pb.Error)) {
-	if directory.admission.confirmed != nil {
+	if directory.confirmation.confirmed != nil {
 		done(nil)
 		return
 	}
@@ -50,15 +50,15 @@ func (directory *Directory) ConfirmNodeRecord(done func(*pb.Error)) {
 
 // readOwnRecord reads the node's record, and then makes one attempt to set hasCurrentCatalog.
 func (directory *Directory) readOwnRecord(done func(*pb.Error)) {
-	directory.admission.isReading = true
+	directory.confirmation.isReading = true
 	request := &directorypb.ServiceRequest{ReadNodeId: uint32(directory.options.NodeID)}
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
-		directory.admission.confirmed = cmp.Or(response.Node, directory.admission.confirmed)
+		directory.confirmation.confirmed = cmp.Or(response.Node, directory.confirmation.confirmed)
 		directory.observeOwnRecord(response.Node)
 		if response.Error == nil {
 			directory.confirmCatalog(response.RecordSequence)
 		} else {
-			directory.admission.isReading = false
+			directory.confirmation.isReading = false
 		}
 		done(response.Error)
 	})
@@ -67,16 +67,16 @@ func (directory *Directory) readOwnRecord(done func(*pb.Error)) {
 // confirmCatalog fetches and saves the records up to sequence. They prove the removals that the disk may have
 // forgotten. The save comes first, because a voter of the directory shard is admitted by the cache alone.
 func (directory *Directory) confirmCatalog(sequence uint64) {
-	admission := &directory.admission
+	confirmation := &directory.confirmation
 	directory.Sync(func(*pb.Error) {
 		if !directory.hasSequence(sequence) {
-			admission.isReading = false
+			confirmation.isReading = false
 			return
 		}
-		admission.isSaving, admission.saveStartTime = true, directory.options.Loop.GetMonotonicTime()
+		confirmation.isSaving, confirmation.saveStartTime = true, directory.options.Loop.GetMonotonicTime()
 		directory.cacheFile.save(func(err error) {
-			admission.isSaving = false
-			admission.isReading, admission.hasCurrentCatalog = false, admission.hasCurrentCatalog || err == nil
+			confirmation.isSaving = false
+			confirmation.isReading, confirmation.hasCurrentCatalog = false, confirmation.hasCurrentCatalog || err == nil
 		})
 	})
 }
@@ -84,7 +84,7 @@ func (directory *Directory) confirmCatalog(sequence uint64) {
 // GetConfirmedDescriptor returns the catalog's descriptor of a shard, or nil until the catalog has every record from
 // before the process started. The simulation's checks use it.
 func (directory *Directory) GetConfirmedDescriptor(shardID identity.ShardID) *pb.ShardDescriptor {
-	if !directory.admission.hasCurrentCatalog {
+	if !directory.confirmation.hasCurrentCatalog {
 		return nil
 	}
 	return directory.catalog.GetShard(shardID)
@@ -92,7 +92,7 @@ func (directory *Directory) GetConfirmedDescriptor(shardID identity.ShardID) *pb
 
 // checkNewReplica reports why the node must not create the replica added.
 func (directory *Directory) checkNewReplica(added store.NewReplica) error {
-	node, admission := directory.options.NodeID, &directory.admission
+	node, confirmation := directory.options.NodeID, &directory.confirmation
 	switch isLearner := added.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER; {
 	case directory.IsNodeRemoved():
 		return fmt.Errorf("node %d was removed from the cluster", node)
@@ -102,9 +102,9 @@ func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 		return nil
 	case isLearner && !catalog.IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)
-	case admission.hasCurrentCatalog:
+	case confirmation.hasCurrentCatalog:
 		return nil
-	case !admission.isReading:
+	case !confirmation.isReading:
 		directory.readOwnRecord(func(*pb.Error) {})
 	}
 	return errors.New("the node first confirms its state with the directory")

@@ -1,4 +1,4 @@
-package directory
+package balancer
 
 import (
 	"math"
@@ -37,8 +37,8 @@ type shardUsage struct {
 	reported *directorypb.ShardUsage
 }
 
-// usageMeter measures the request rates of the shards that the node leads.
-type usageMeter struct {
+// Meter measures the request rates of the shards that the node leads.
+type Meter struct {
 	clock  env.Clock
 	shards map[identity.ShardID]*shardUsage
 	// load is the sum over shards.
@@ -47,11 +47,13 @@ type usageMeter struct {
 	expected []identity.ShardID
 }
 
-func newUsageMeter(clock env.Clock) *usageMeter {
-	return &usageMeter{clock: clock, shards: map[identity.ShardID]*shardUsage{}}
+// NewMeter returns a Meter without measurements.
+func NewMeter(clock env.Clock) *Meter {
+	return &Meter{clock: clock, shards: map[identity.ShardID]*shardUsage{}}
 }
 
-func (meter *usageMeter) getRequestRate(shardID identity.ShardID) float64 {
+// GetRequestRate returns the shard's requests per second, or zero if it is unknown.
+func (meter *Meter) GetRequestRate(shardID identity.ShardID) float64 {
 	if usage := meter.shards[shardID]; usage != nil {
 		return usage.requestRate
 	}
@@ -59,12 +61,13 @@ func (meter *usageMeter) getRequestRate(shardID identity.ShardID) float64 {
 }
 
 // isMeasured reports whether the shard's rate was measured on this node.
-func (meter *usageMeter) isMeasured(shardID identity.ShardID) bool {
+func (meter *Meter) isMeasured(shardID identity.ShardID) bool {
 	usage := meter.shards[shardID]
 	return usage != nil && usage.sampleCount > 0 && !usage.isExpected
 }
 
-func (meter *usageMeter) measure(replicas []store.ReplicaInfo) {
+// Measure samples the leaders among replicas, and forgets the other shards unless their leadership is expected.
+func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 	now := meter.clock.GetMonotonicTime()
 	meter.load = placement.LeaderLoad{}
 	previous := meter.shards
@@ -94,7 +97,7 @@ func (meter *usageMeter) measure(replicas []store.ReplicaInfo) {
 	}
 }
 
-func (meter *usageMeter) put(shardID identity.ShardID, usage *shardUsage) {
+func (meter *Meter) put(shardID identity.ShardID, usage *shardUsage) {
 	meter.remove(shardID)
 	meter.shards[shardID] = usage
 	meter.load.Add(1, usage.requestRate)
@@ -103,7 +106,7 @@ func (meter *usageMeter) put(shardID identity.ShardID, usage *shardUsage) {
 	}
 }
 
-func (meter *usageMeter) remove(shardID identity.ShardID) {
+func (meter *Meter) remove(shardID identity.ShardID) {
 	if usage := meter.shards[shardID]; usage != nil {
 		meter.load.Add(-1, usage.requestRate)
 		delete(meter.shards, shardID)
@@ -111,7 +114,7 @@ func (meter *usageMeter) remove(shardID identity.ShardID) {
 }
 
 // expectLeadership counts a leadership that a peer is about to transfer.
-func (meter *usageMeter) expectLeadership(shardID identity.ShardID, requestRate float64) {
+func (meter *Meter) expectLeadership(shardID identity.ShardID, requestRate float64) {
 	meter.put(shardID, &shardUsage{
 		requestRate: requestRate, sampleCount: inheritedSampleCount, measuredTime: meter.clock.GetMonotonicTime(), isExpected: true,
 	})
@@ -119,7 +122,7 @@ func (meter *usageMeter) expectLeadership(shardID identity.ShardID, requestRate 
 
 // recordSplit divides the parent's rate evenly until the next measurement, which excludes the
 // parent's requestCount requests from before the split.
-func (meter *usageMeter) recordSplit(parentID identity.ShardID, requestCount uint64, childIDs []identity.ShardID) {
+func (meter *Meter) recordSplit(parentID identity.ShardID, requestCount uint64, childIDs []identity.ShardID) {
 	parent := meter.shards[parentID]
 	if parent == nil {
 		return
@@ -131,8 +134,8 @@ func (meter *usageMeter) recordSplit(parentID identity.ShardID, requestCount uin
 	}
 }
 
-// takeChanges returns the usages that the service does not know well enough.
-func (meter *usageMeter) takeChanges(replicas []store.ReplicaInfo) (changes []*directorypb.ShardUsage) {
+// TakeChanges returns the usages that the service does not know well enough.
+func (meter *Meter) TakeChanges(replicas []store.ReplicaInfo) (changes []*directorypb.ShardUsage) {
 	hasChanged := func(old, current, minChange float64) bool {
 		return math.Abs(current-old) > max(minChange, reportedChangeFraction*old)
 	}
@@ -151,8 +154,8 @@ func (meter *usageMeter) takeChanges(replicas []store.ReplicaInfo) (changes []*d
 	return changes
 }
 
-// forgetReports makes takeChanges return every usage again.
-func (meter *usageMeter) forgetReports() {
+// ForgetReports makes TakeChanges return every usage again.
+func (meter *Meter) ForgetReports() {
 	for _, usage := range meter.shards {
 		usage.reported = nil
 	}

@@ -1,4 +1,6 @@
-package directory
+// Package balancer measures the shards that one node leads, splits them by size and load, and transfers leaderships
+// between the node and its peers. It runs on the node's loop.
+package balancer
 
 import (
 	"cmp"
@@ -25,9 +27,12 @@ const (
 	dedicatedLoadFactor = 4
 )
 
-// balancer splits the shards that this node leads, and trades leaderships with its peers.
-type balancer struct {
-	*Directory
+// Balancer splits the shards that this node leads, and trades leaderships with its peers.
+type Balancer struct {
+	options Options
+	meter   *Meter
+	stats   Stats
+
 	clusterLoad *directorypb.ClusterLoad
 	peerLoads   []*directorypb.PeerLoad
 	// splitting holds the shards with a split in progress.
@@ -40,26 +45,32 @@ type balancer struct {
 	unevenRuns int
 }
 
-func newBalancer(directory *Directory) *balancer {
-	return &balancer{
-		Directory: directory, splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{},
+// New returns a Balancer that reads the request rates in meter, and records its splits and transfers there.
+func New(options Options, meter *Meter) *Balancer {
+	return &Balancer{
+		options: options, meter: meter,
+		splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{},
 	}
 }
 
+// GetStats returns the current counters.
+func (balancer *Balancer) GetStats() Stats { return balancer.stats }
+
 // getOfferedLoad returns the load that this node states in offers. A dedicated leader's makes peers accept any shard.
-func (balancer *balancer) getOfferedLoad() placement.LeaderLoad {
+func (balancer *Balancer) getOfferedLoad() placement.LeaderLoad {
 	load := balancer.meter.load
-	if balancer.isDedicatedLeader() {
+	if balancer.options.IsDedicatedLeader() {
 		load.RequestRate += dedicatedLoadFactor * max(load.GetWeight(), balancer.getMeanLoad().GetWeight())
 	}
 	return load
 }
 
-func (balancer *balancer) observeLoads(feed *directorypb.Feed) {
+// ObserveLoads stores the loads of the cluster and of the peers in feed.
+func (balancer *Balancer) ObserveLoads(feed *directorypb.Feed) {
 	balancer.clusterLoad, balancer.peerLoads = feed.ClusterLoad, feed.PeerLoads
 }
 
-func (balancer *balancer) getMeanLoad() placement.LeaderLoad {
+func (balancer *Balancer) getMeanLoad() placement.LeaderLoad {
 	return placement.LeaderLoad{LeaderCount: balancer.clusterLoad.GetMeanLeaderCount(), RequestRate: balancer.clusterLoad.GetMeanRequestRate()}
 }
 
@@ -67,15 +78,15 @@ func convertPeerLoad(load *directorypb.PeerLoad) placement.LeaderLoad {
 	return placement.LeaderLoad{LeaderCount: float64(load.GetLeaderCount()), RequestRate: float64(load.GetRequestRate())}
 }
 
-// run follows each measurement of leaders, which it may modify.
-func (balancer *balancer) run(leaders []store.ReplicaInfo) {
+// Run follows each measurement of leaders, which it may modify.
+func (balancer *Balancer) Run(leaders []store.ReplicaInfo) {
 	shards := slices.DeleteFunc(leaders, func(replica store.ReplicaInfo) bool {
 		shardID := replica.Descriptor.GetShardID()
 		return shardID == identity.DirectoryShardID || balancer.splitting[shardID] ||
 			!balancer.meter.isMeasured(shardID) || placement.IsChanging(replica.Descriptor)
 	})
 	balancer.splitBySize(shards)
-	if balancer.options.Tuning.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
+	if balancer.options.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
 		return
 	}
 	transfers := balancer.planTransfers(shards)
@@ -91,14 +102,14 @@ func (balancer *balancer) run(leaders []store.ReplicaInfo) {
 }
 
 // hasFewerLinks reports whether node reaches fewer of a shard's replicas than this node, and so would return its leadership.
-func (balancer *balancer) hasFewerLinks(node identity.NodeID, descriptor *pb.ShardDescriptor) bool {
+func (balancer *Balancer) hasFewerLinks(node identity.NodeID, descriptor *pb.ShardDescriptor) bool {
 	monitor, members := balancer.options.Liveness, descriptor.ListNodes()
 	return slices.Contains(members, node) && monitor.CountUnreached(node, members) > monitor.CountUnreached(balancer.options.NodeID, members)
 }
 
 // getVoterLoad returns the mean load of the nodes that could lead a shard's halves, or the mean of all peers or of
 // the cluster if that is higher. The cluster's mean alone includes nodes that have no replica yet.
-func (balancer *balancer) getVoterLoad(descriptor *pb.ShardDescriptor) placement.LeaderLoad {
+func (balancer *Balancer) getVoterLoad(descriptor *pb.ShardDescriptor) placement.LeaderLoad {
 	sum, count := balancer.meter.load.GetWeight(), 1.0
 	peerSum, peerCount := sum, count
 	for _, peer := range balancer.peerLoads {
@@ -113,12 +124,12 @@ func (balancer *balancer) getVoterLoad(descriptor *pb.ShardDescriptor) placement
 	return placement.LeaderLoad{RequestRate: max(sum/count, peerSum/peerCount, balancer.getMeanLoad().GetWeight())}
 }
 
-func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
-	now, tuning := balancer.options.Loop.GetMonotonicTime(), balancer.options.Tuning
+func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
+	now, options := balancer.options.Clock.GetMonotonicTime(), &balancer.options
 	maps.DeleteFunc(balancer.nextSizeSplitTimes, func(_ identity.ShardID, next time.Duration) bool { return next <= now })
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
-		isTooLarge := uint64(replica.Bytes) > tuning.SplitBytes || (!tuning.DisableBalancing &&
+		isTooLarge := uint64(replica.Bytes) > options.SplitBytes || (!options.DisableBalancing &&
 			placement.IsTooLargeToBalance(uint64(replica.Bytes), balancer.clusterLoad.GetMeanBytes(),
 				int(balancer.clusterLoad.GetNodeCount()), replica.Descriptor.CountVoters()))
 		if _, mustWait := balancer.nextSizeSplitTimes[shardID]; !isTooLarge || mustWait || len(balancer.splitting) >= maxActiveSplitCount {
@@ -128,16 +139,16 @@ func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
 		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
 			delete(balancer.splitting, shardID)
 			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
-			if len(key) > 0 && (uint64(replica.Bytes) > tuning.SplitBytes || !balancer.options.Store.DividesRequests(shardID, key)) {
-				balancer.splitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
+			if len(key) > 0 && (uint64(replica.Bytes) > options.SplitBytes || !balancer.options.Store.DividesRequests(shardID, key)) {
+				balancer.SplitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
 			}
 		})
 	}
 }
 
 // splitByLoad splits hot shards, and others only if transfers are not expected to balance the node.
-func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfers bool) {
-	mean, getRate := balancer.getMeanLoad(), balancer.meter.getRequestRate
+func (balancer *Balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfers bool) {
+	mean, getRate := balancer.getMeanLoad(), balancer.meter.GetRequestRate
 	var hotIDs, divisibleIDs []identity.ShardID
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
@@ -174,24 +185,24 @@ func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfe
 }
 
 // splitAtLoadMedian reports whether the shard has a key at which a split has begun.
-func (balancer *balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
+func (balancer *Balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
 	key := balancer.options.Store.GetLoadSplitKey(shardID)
 	if len(key) == 0 {
 		return false
 	}
-	balancer.splitShard(shardID, [][]byte{key}, "load", func([]identity.ShardID, *pb.Error) {})
+	balancer.SplitShard(shardID, [][]byte{key}, "load", func([]identity.ShardID, *pb.Error) {})
 	return true
 }
 
-// splitShard allocates shard IDs and splits a shard that this node leads.
-func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, reason string, done func([]identity.ShardID, *pb.Error)) {
+// SplitShard allocates shard IDs and splits a shard that this node leads.
+func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, reason string, done func([]identity.ShardID, *pb.Error)) {
 	if balancer.splitting[shardID] {
-		done(nil, newUnavailableError("shard %d is already splitting", shardID))
+		done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is already splitting", shardID))
 		return
 	}
 	balancer.splitting[shardID] = true
 	request := &directorypb.ServiceRequest{AllocateShardCount: uint32(len(keys))}
-	balancer.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
+	balancer.options.CallService(request, func(response *directorypb.ServiceResponse) {
 		if response.Error != nil {
 			delete(balancer.splitting, shardID)
 			done(nil, response.Error)
@@ -213,7 +224,7 @@ func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, re
 	})
 }
 
-func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
+func (balancer *Balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
 	own, mean := balancer.getOfferedLoad(), balancer.getMeanLoad()
 	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
 	isUrgent := false
@@ -233,7 +244,7 @@ func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.
 	for _, replica := range shards {
 		if shardID := replica.Descriptor.GetShardID(); !balancer.splitting[shardID] {
 			leaderships = append(leaderships, placement.Leadership{
-				ShardID: shardID, RequestRate: balancer.meter.getRequestRate(shardID),
+				ShardID: shardID, RequestRate: balancer.meter.GetRequestRate(shardID),
 				Candidates: slices.DeleteFunc(placement.GetVoters(replica.Descriptor), func(node identity.NodeID) bool { return balancer.hasFewerLinks(node, replica.Descriptor) }),
 			})
 		}
@@ -247,7 +258,7 @@ func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.
 
 // offerTransfers offers to one peer at a time, so that each offer states this node's load after
 // the transfers before it.
-func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
+func (balancer *Balancer) offerTransfers(transfers []placement.Transfer) {
 	if len(transfers) == 0 {
 		return
 	}
@@ -261,7 +272,7 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 			remaining = append(remaining, transfer)
 		}
 	}
-	balancer.callAgent(target, &directorypb.AgentRequest{Offer: offer}, 2*time.Second, func(response *directorypb.AgentResponse) {
+	balancer.options.CallAgent(target, &directorypb.AgentRequest{Offer: offer}, 2*time.Second, func(response *directorypb.AgentResponse) {
 		for _, shardID := range response.AcceptedShardIds {
 			if balancer.options.Store.TransferLeader(identity.ShardID(shardID), target) == nil {
 				balancer.stats.TransferCount++
@@ -274,8 +285,8 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 	})
 }
 
-// handleOffer answers once this node can serve the accepted shards' reads without a pause.
-func (balancer *balancer) handleOffer(offer *directorypb.LeadershipOffer, respond func(*directorypb.AgentResponse)) {
+// HandleOffer answers once this node can serve the accepted shards' reads without a pause.
+func (balancer *Balancer) HandleOffer(offer *directorypb.LeadershipOffer, respond func(*directorypb.AgentResponse)) {
 	response := &directorypb.AgentResponse{AcceptedShardIds: balancer.acceptOffer(offer)}
 	var ids []identity.ShardID
 	for _, id := range response.AcceptedShardIds {
@@ -284,9 +295,9 @@ func (balancer *balancer) handleOffer(offer *directorypb.LeadershipOffer, respon
 	balancer.options.Store.PrepareToLead(ids, func() { respond(response) })
 }
 
-func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
+func (balancer *Balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
 	options := &balancer.options
-	if !options.Liveness.CanLead(options.NodeID) || balancer.isDedicatedLeader() {
+	if !options.Liveness.CanLead(options.NodeID) || balancer.options.IsDedicatedLeader() {
 		return nil
 	}
 	isVerified := map[uint64]bool{}

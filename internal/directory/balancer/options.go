@@ -1,0 +1,53 @@
+package balancer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// Store is the node's set of replicas.
+type Store interface {
+	ListReplicas() []store.ReplicaInfo
+	GetRequestCount(id identity.ShardID) uint64
+	FindSplitKey(id identity.ShardID, done func(key []byte))
+	GetLoadSplitKey(id identity.ShardID) []byte
+	DividesRequests(id identity.ShardID, key []byte) bool
+	Split(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, done func(*pb.Error))
+	PrepareToLead(ids []identity.ShardID, done func())
+	TransferLeader(id identity.ShardID, node identity.NodeID) *pb.Error
+}
+
+// Options configures a Balancer.
+type Options struct {
+	NodeID identity.NodeID
+	// SplitBytes is the size above which a shard splits.
+	SplitBytes uint64
+	// DisableBalancing turns off transfers, and the splits that only improve balance.
+	DisableBalancing bool
+
+	Clock    env.Clock
+	Liveness *liveness.Monitor
+	Store    Store
+	Random   *rand.Rand
+	Logger   *slog.Logger
+
+	// CallService sends request to the directory's service, with retries. The response is never nil.
+	CallService func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse))
+	// CallAgent sends request once. The response is never nil.
+	CallAgent func(node identity.NodeID, request *directorypb.AgentRequest, timeout time.Duration, done func(*directorypb.AgentResponse))
+	// IsDedicatedLeader reports whether the node should lead no data shard.
+	IsDedicatedLeader func() bool
+}
+
+// Stats counts the completed splits and the started leadership transfers.
+type Stats struct {
+	SplitCount, TransferCount uint64
+}
