@@ -268,7 +268,9 @@ func TestMovesDoNotDelayWrites(t *testing.T) {
 		require.Nil(t, cluster.setNodeState(target.id, pb.NodeState_NODE_STATE_DECOMMISSIONING))
 	}
 	cluster.waitUntil("the nodes are removed", time.Minute, func() bool {
-		return !slices.ContainsFunc(cluster.nodes[6:], func(target *testNode) bool { return !catalog.IsRemoved(via.Directory.GetNode(target.id)) })
+		return !slices.ContainsFunc(cluster.nodes[6:], func(target *testNode) bool {
+			return !catalog.IsRemoved(via.Directory.GetNode(target.id))
+		})
 	})
 	require.Less(t, longestDelay, 100*time.Millisecond)
 }

@@ -57,5 +57,6 @@ func DescribeCacheFile(fileSystem env.FS, dataDirectory string, report *recovery
 
 // ReplaceCacheFile replaces the predecessor's records by those of plan. It blocks on I/O.
 func ReplaceCacheFile(fileSystem env.FS, dataDirectory string, plan *recovery.Plan) error {
-	return locateCacheFile(fileSystem, dataDirectory).WriteMessage(&directorypb.CacheFile{ClusterId: plan.SuccessorId, Records: catalog.MakePlanRecords(plan)})
+	contents := &directorypb.CacheFile{ClusterId: plan.SuccessorId, Records: catalog.MakePlanRecords(plan)}
+	return locateCacheFile(fileSystem, dataDirectory).WriteMessage(contents)
 }

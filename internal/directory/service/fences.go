@@ -27,7 +27,9 @@ func NewSupersededError(object string) *pb.Error {
 }
 
 // submitChange runs apply in a transaction, unless change is stale or was already applied. change may be nil.
-func (service *Service) submitChange(change *directorypb.Change, apply func(*transaction) *pb.Error, respond func(*directorypb.ServiceResponse)) {
+func (service *Service) submitChange(change *directorypb.Change, apply func(*transaction) *pb.Error,
+	respond func(*directorypb.ServiceResponse),
+) {
 	service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 		response := transaction.checkChange(change)
 		if response.Error == nil && !response.IsRepeated {
@@ -40,7 +42,9 @@ func (service *Service) submitChange(change *directorypb.Change, apply func(*tra
 }
 
 // submitJob calls start once change is logged. A move or pre-split is not stored, so a repeated change starts it again.
-func (service *Service) submitJob(change *directorypb.Change, start func() *directorypb.ServiceResponse, respond func(*directorypb.ServiceResponse)) {
+func (service *Service) submitJob(change *directorypb.Change, start func() *directorypb.ServiceResponse,
+	respond func(*directorypb.ServiceResponse),
+) {
 	service.submitChange(change, func(*transaction) *pb.Error { return nil }, func(response *directorypb.ServiceResponse) {
 		switch {
 		case !service.isServing():

@@ -39,7 +39,8 @@ func newFleetService(process *simenv.Process) *Service {
 	for _, record := range makeFleetRecords() {
 		service.applyRecord(record)
 		if shard := record.Shard; shard != nil {
-			service.hints.Put(shard.GetShardID(), shard.Id, &directorypb.LeaderHint{ShardId: shard.Id, NodeId: uint32(shard.Replicas[0].GetNode()), Term: 2})
+			hint := &directorypb.LeaderHint{ShardId: shard.Id, NodeId: uint32(shard.Replicas[0].GetNode()), Term: 2}
+			service.hints.Put(shard.GetShardID(), shard.Id, hint)
 		}
 	}
 	return service

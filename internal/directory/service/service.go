@@ -191,7 +191,8 @@ func (service *Service) initialize(records []*directorypb.Record) {
 		if isCommitted {
 			service.id, service.erasureRound = service.clusterRowTimestamp, service.clusterRowTimestamp
 			service.startTime = service.options.Loop.GetMonotonicTime()
-			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.GetNodeIDs()), "shard_count", len(service.catalog.GetShardIDs()))
+			service.options.Logger.Info("serving the directory",
+				"node_count", len(service.catalog.GetNodeIDs()), "shard_count", len(service.catalog.GetShardIDs()))
 			service.runTick()
 			service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
 		}
