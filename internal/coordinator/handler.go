@@ -55,11 +55,11 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	case request.CheckUnchanged != nil:
 		handler.checkUnchanged(route.Shard)
 	case request.GetVoterReport:
-		store.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
+		store.Voters.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})
 		})
 		if request.QueryLeader {
-			store.QueryLeaderFloor(handler.shardID, request.CampaignTerm)
+			store.Voters.QueryLeaderFloor(handler.shardID, request.CampaignTerm)
 		}
 	case request.GetDecision != nil:
 		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {

@@ -69,7 +69,7 @@ func TestQueuedVersionScansAreBounded(t *testing.T) {
 		var servedCount, refusedCount int
 		leader.process.Post(func() {
 			for range scanCount {
-				leader.Store.ScanVersions(shardID, request.Span.GetKeySpan(), request, nil, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
+				leader.Store.Inspector.ScanVersions(shardID, request.Span.GetKeySpan(), request, nil, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
 					if failure == nil {
 						servedCount++
 					} else if assert.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code) {

@@ -137,7 +137,7 @@ func (coordinator *Coordinator) comparePut(put *pb.Mutation, write *coordinatorp
 
 func (handler *shardHandler) findVersion(descriptor *pb.ShardDescriptor) {
 	write := handler.request.HasVersionOf
-	handler.coordinator.options.Store.HasVersion(handler.shardID, handler.request.Key, hlc.Timestamp(write.CommitTimestamp),
+	handler.coordinator.options.Store.Inspector.HasVersion(handler.shardID, handler.request.Key, hlc.Timestamp(write.CommitTimestamp),
 		shardpb.ConvertRequestID(write.Id), func(hasVersion bool, failure *pb.Error) {
 			handler.finishCovered(descriptor, &coordinatorpb.ShardResponse{HasVersion: hasVersion, Error: failure})
 		})

@@ -75,7 +75,7 @@ func (handler *shardHandler) checkUnchanged(descriptor *pb.ShardDescriptor) {
 		spans[index] = span.Intersect(shardSpan)
 	}
 	store := handler.coordinator.options.Store
-	store.HasChanges(handler.shardID, spans, hlc.Timestamp(query.Since), hlc.Timestamp(query.Through), func(hasChanges bool, failure *pb.Error) {
+	store.Inspector.HasChanges(handler.shardID, spans, hlc.Timestamp(query.Since), hlc.Timestamp(query.Through), func(hasChanges bool, failure *pb.Error) {
 		if hasChanges {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "shard %d has a write above timestamp %d", handler.shardID, query.Since)
 		}

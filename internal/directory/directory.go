@@ -342,8 +342,8 @@ func (directory *Directory) applyClusterState() {
 	}
 	directory.logNodeState()
 	directory.observeOwnRecord(directory.GetNode(directory.options.NodeID))
-	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
-	directory.options.Store.SetReportedErasedThrough(directory.catalog.GetCluster().GetWatermarkMap().Base)
+	directory.options.Store.Scheduler.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
+	directory.options.Store.Erasure.SetReportedErasedThrough(directory.catalog.GetCluster().GetWatermarkMap().Base)
 	directory.options.Liveness.SetDraining(directory.isDraining || !catalog.IsActive(directory.GetNode(directory.options.NodeID)))
 }
 

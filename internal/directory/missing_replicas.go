@@ -42,7 +42,7 @@ func (directory *Directory) checkMissingReplicas() error {
 
 // listVerifiedReplicas returns the replicas on which the drain of another node may rely.
 func (directory *Directory) listVerifiedReplicas(replicas []store.ReplicaInfo) (verified []*directorypb.VerifiedReplica) {
-	if directory.options.Store.GetDiskFault() != "" {
+	if directory.options.Store.Disk.GetDiskFault() != "" {
 		return nil
 	}
 	for _, replica := range replicas {

@@ -75,7 +75,7 @@ func TestNoDrainCountsAFullOrStalledDisk(t *testing.T) {
 				cluster.writeLargeRows(1)
 			}
 			cluster.world.RunFor(3 * time.Second)
-			assert.Equal(t, fault, faulty.Store.GetDiskFault())
+			assert.Equal(t, fault, faulty.Store.Disk.GetDiskFault())
 			assert.Contains(t, drain().GetMessage(), "has no quorum")
 			setFault(faulty, false)
 			cluster.world.RunFor(3 * time.Second)

@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 )
 
 const (
@@ -37,7 +38,7 @@ type reporter struct {
 	addressFailure     string
 	isAddressUnchecked bool
 	// snapshotWriteTimes holds when each write in progress was first seen.
-	snapshotWriteTimes map[store.SnapshotWrite]time.Duration
+	snapshotWriteTimes map[snapshot.ChunkWrite]time.Duration
 	// restoreCount is added to the boot ID, so that the service takes a process that was restored from a snapshot for a new one.
 	restoreCount uint64
 	// waiters are called after the next complete exchange.
@@ -154,7 +155,7 @@ func (reporter *reporter) estimateTime(serviceTime hlc.Timestamp, roundTrip time
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
 	options := &reporter.options
-	lowest, current := options.Store.TakeWatermarks()
+	lowest, current := options.Store.Watermarks.TakeWatermarks()
 	reporter.erasure.Observe(lowest)
 	report := &directorypb.Report{
 		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
@@ -207,7 +208,7 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 	summary := &directorypb.NodeSummary{
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
 		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,
-		DiskSpareBytes: options.Store.GetDiskSpareBytes(),
+		DiskSpareBytes: options.Store.Disk.GetUnreservedBytes(),
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 	}
@@ -242,7 +243,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.hints[identity.ShardID(hint.ShardId)] = hint
 		reporter.publishShard(identity.ShardID(hint.ShardId))
 	}
-	lowest, current := reporter.options.Store.TakeWatermarks()
+	lowest, current := reporter.options.Store.Watermarks.TakeWatermarks()
 	reporter.erasure.Observe(lowest)
 	reporter.erasure.LearnRound(feed.ServiceId, feed.ErasureEpoch, current)
 	if len(feed.Records) > 0 {

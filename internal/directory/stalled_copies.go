@@ -3,7 +3,7 @@ package directory
 import (
 	"time"
 
-	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 )
 
 // copyStallTimeout is how long one write for a new replica may take before the node asks for no further replicas.
@@ -14,8 +14,8 @@ const copyStallTimeout = 20 * time.Second
 func (reporter *reporter) hasStalledCopy() bool {
 	now := reporter.options.Loop.GetMonotonicTime()
 	isStalled := reporter.confirmation.isSaving && now-reporter.confirmation.saveStartTime >= copyStallTimeout
-	startTimes := map[store.SnapshotWrite]time.Duration{}
-	for _, write := range reporter.options.Store.ListSnapshotWrites() {
+	startTimes := map[snapshot.ChunkWrite]time.Duration{}
+	for _, write := range reporter.options.Store.Snapshots.ListWrites() {
 		startTime, isKnown := reporter.snapshotWriteTimes[write]
 		if !isKnown {
 			startTime = now

@@ -25,6 +25,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -95,7 +96,7 @@ func Start(config Config) (*Node, error) {
 	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
-		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
+		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
 		HasReplicas:  func() bool { return node.Store.HasReplicas() },
 
 		ReplicationFactor: config.Identity.ReplicationFactor,
@@ -106,7 +107,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := node.Store.CheckVoterCounts(config.Identity.ReplicationFactor); err != nil {
+	if err := node.Store.Repair.CheckVoterCounts(config.Identity.ReplicationFactor); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
 	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
@@ -138,7 +139,8 @@ func Start(config Config) (*Node, error) {
 	})
 	node.Coordinator.SetShardLoader(load.New(load.Options{
 		HasPredecessor: len(config.Recovery.History) > 0,
-		NodeID:         nodeID, Replicas: node.Store, Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
+		NodeID:         nodeID, Replicas: loadReplicas{node.Store, node.Store.Inspector},
+		Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
 		Authorize: node.authorizeLoad,
 	}).LoadIntoShard)
 	return node, nil
@@ -193,3 +195,9 @@ func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 
 // Close releases the node's files. The loop and the executor must have stopped.
 func (node *Node) Close() error { return node.Store.Close() }
+
+// loadReplicas implements load.Replicas.
+type loadReplicas struct {
+	*store.Store
+	*inspection.Inspector
+}

@@ -78,7 +78,7 @@ func (service *Service) observePolicy(value []byte) {
 	}
 	service.policy = policy
 	service.holds.observeVersions(policy, options.Loop.GetMonotonicTime())
-	options.Store.SetGCPolicy(policy)
+	options.Store.Erasure.SetPolicy(policy)
 }
 
 // policyCaller is who requests an update of the policy. It is zero for the cluster's own updates.

@@ -48,7 +48,7 @@ func (service *Service) estimateCoveredBytes(machine *shard.Machine, request *pu
 		} else if err != nil {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 			if !errors.Is(err, errEstimateDelayed) {
-				service.options.Store.ReportStorageError(machine, err)
+				service.options.Store.Scrubber.ReportStorageError(machine, err)
 			}
 		}
 		done(estimate.GetByteCount(), failure)

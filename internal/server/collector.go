@@ -86,7 +86,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
 		float64(server.Budgets.Requests.GetUsedBytes()+server.Budgets.LargeRequests.GetUsedBytes()))
 	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.Budgets.Responses.GetUsedBytes()))
-	if disk, err := server.Node.Store.MeasureDisk(); err == nil {
+	if disk, err := server.Node.Store.Disk.MeasureDisk(); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
 	}
@@ -113,10 +113,10 @@ func (server *Server) sampleNode() nodeSample {
 		}
 	}
 	for _, replica := range node.Store.ListReplicas() {
-		if replica.IsLeader && (replica.CountHealthyVoters() < replica.Descriptor.CountVoters() || node.Store.GetDiskFault() != "") {
+		if replica.IsLeader && (replica.CountHealthyVoters() < replica.Descriptor.CountVoters() || node.Store.Disk.GetDiskFault() != "") {
 			sample.underReplicatedCount++
 		}
-		if replica.IsLeader && !replica.HasHealthyQuorum(node.Store.GetDiskFault() != "") {
+		if replica.IsLeader && !replica.HasHealthyQuorum(node.Store.Disk.GetDiskFault() != "") {
 			sample.leaderlessCount++
 		}
 	}

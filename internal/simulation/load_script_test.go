@@ -14,6 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/inspection"
 )
 
 const (
@@ -173,7 +175,8 @@ func (replicas *pausedReplicas) ProposeLoad(id identity.ShardID, command *shardp
 func (scenario *loadScenario) startOnLeader(chunk *pb.LoadRequest, configure func(*load.Options)) (wait func() (pb.LoadResult, *pb.Error)) {
 	leader := scenario.listVoters()[0]
 	options := load.Options{
-		Replicas: leader.node.Store, Receipts: leader.node.Purges, WaitForReceipts: leader.node.Coordinator.WaitForReceipts,
+		Replicas: loadReplicas{leader.node.Store, leader.node.Store.Inspector},
+		Receipts: leader.node.Purges, WaitForReceipts: leader.node.Coordinator.WaitForReceipts,
 		Authorize: func(identity.ShardID, string, []*pb.Row) *pb.Error { return nil },
 	}
 	configure(&options)
@@ -228,4 +231,10 @@ func (scenario *loadScenario) applyUnchecked(command *shardpb.Load) (isLoaded bo
 		})
 	}))
 	return isLoaded
+}
+
+// loadReplicas implements load.Replicas.
+type loadReplicas struct {
+	*store.Store
+	*inspection.Inspector
 }

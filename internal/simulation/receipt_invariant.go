@@ -99,9 +99,9 @@ func (history *history) listErasedValues(purges []*checker.Write, progress *purg
 
 // checkSnapshotWatermarks checks that a node accounts for the rows of a snapshot from when it accepts the transfer.
 func (cluster *cluster) checkSnapshotWatermarks(receiver *store.Store) {
-	for _, state := range receiver.ListIncomingSnapshots() {
+	for _, state := range receiver.Snapshots.ListStates() {
 		cluster.counts["checked: watermarks of snapshots"]++
-		if actual := receiver.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > state.GCThreshold {
+		if actual := receiver.Watermarks.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > state.GCThreshold {
 			cluster.reportFailure("erasure: a node has watermark %d, but has accepted a snapshot of shard %d with GC threshold %d",
 				actual, state.Descriptor.Id, state.GCThreshold)
 		}

@@ -177,7 +177,7 @@ func (cluster *cluster) describeReplicas() string {
 	}
 	fmt.Fprintf(&text, "damaged nodes: %v\n", slices.Sorted(maps.Keys(cluster.damaged)))
 	for _, machine := range cluster.listRunning() {
-		fmt.Fprintf(&text, "node %d: erased through %d, corrupt shards %v; ", machine.id, machine.node.Store.GetErasedThrough(), machine.node.Store.Repair.ListCorruptShards())
+		fmt.Fprintf(&text, "node %d: erased through %d, corrupt shards %v; ", machine.id, machine.node.Store.Watermarks.GetErasedThrough(), machine.node.Store.Repair.ListCorruptShards())
 	}
 	return text.String()
 }
@@ -276,7 +276,7 @@ func (cluster *cluster) computeDigest(node identity.NodeID, id identity.ShardID,
 				return
 			}
 			if !errors.As(err, &failure) {
-				local.ReportStorageError(machine, err)
+				local.Scrubber.ReportStorageError(machine, err)
 			}
 			fail(err)
 		})

@@ -274,7 +274,7 @@ func TestVoterReportsRolesThatItHasNotApplied(t *testing.T) {
 		scenario.runFor(500 * time.Millisecond)
 		var actual *shardpb.SettingVersion
 		require.Nil(scenario.t, scenario.runOnGate(voter, func(_ *access.Gate, done func(*pb.Error)) {
-			voter.node.Store.PollVoter(firstShard+1, 0, func(report *storepb.VoterReport) {
+			voter.node.Store.Voters.PollVoter(firstShard+1, 0, func(report *storepb.VoterReport) {
 				actual = report.GetRolesVersion()
 				done(nil)
 			})

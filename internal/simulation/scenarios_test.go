@@ -262,7 +262,7 @@ func TestCorruptFollowerOfAnIdleShardIsRebuilt(t *testing.T) {
 		follower := scenario.listVoters()[1].node
 		follower.Loop.Post(func() {
 			follower.Store.WaitForTimestamp(firstShard, keyspan.Span{}, 1, func(machine *shard.Machine, _ *pb.Error) {
-				follower.Store.ReportStorageError(machine, lsm.ErrCorruption)
+				follower.Store.Scrubber.ReportStorageError(machine, lsm.ErrCorruption)
 			})
 		})
 		require.True(scenario.t, scenario.waitUntil(func() bool { return follower.Store.GetStats().InstalledSnapshots > 0 }, 5*time.Second))

@@ -101,7 +101,7 @@ func TestSetAsideSegmentsAreRemovedAfterTheRepair(t *testing.T) {
 	oldPaths := node.listFiles(".log")
 	cluster.startNode(node)
 	require.Subset(t, node.listFiles(".log"), oldPaths)
-	require.Zero(t, node.store.GetErasedThrough(), "the segments may hold any version")
+	require.Zero(t, node.store.Watermarks.GetErasedThrough(), "the segments may hold any version")
 	node.kill()
 	cluster.startNodes()
 	cluster.requireValueOnReplica(node, "second", cluster.put("third", "value"), "acknowledged")

@@ -90,7 +90,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	}
 	var opened *Store
 	monitor := liveness.New(liveness.Options{NodeID: node.id, Loop: process, Transport: network, Clock: clock,
-		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
+		GetSyncDelay: func() time.Duration { return opened.Disk.GetSyncDelay() }})
 	routes := routing.NewCache()
 	network.SetClusterID(identity.ClusterID(node.plan.GetSuccessorId()))
 	opened, err := Open(Options{
@@ -107,7 +107,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	})
 	if err == nil {
 		opened.Subscribe(Observer{OnRoute: func(route *pb.Route) { routes.Update(route) }})
-		opened.SetGCPolicy(cluster.makeGCPolicy(opened.options.History, opened.options.ErasureDeadline))
+		opened.Erasure.SetPolicy(cluster.makeGCPolicy(opened.options.History, opened.options.ErasureDeadline))
 		opened.Timestamps.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
 	}
 	node.process, node.liveness, node.store = process, monitor, opened

@@ -1,8 +1,10 @@
 package store
 
 import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
@@ -15,18 +17,18 @@ import (
 // newStore creates the components that need no open file.
 func newStore(options Options) *Store {
 	budgets := options.Budgets
+	disk := &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}}
 	store := &Store{
 		options:    options,
 		shardsByID: make(map[identity.ShardID]*localShard),
 		volumes:    volume.NewFS(options.getLayout()),
-		disk:       &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}},
-		erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
+		Erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
 	}
 	store.Repair = &repair.Manager{Options: repair.Options{
 		NodeID: options.NodeID, DataDirectory: options.DataDirectory, FS: options.FS, Loop: options.Loop, Executor: options.Executor,
 		Clock: options.Clock, Endpoint: options.Endpoint, Liveness: options.Liveness, Logger: options.Logger,
 		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, HasPeers: options.HasPeers, OnFailure: store.fail,
-		Replicas: replicaSet{store}, Disk: store.disk, GetHistory: store.erasure.GetHistory,
+		Replicas: replicaSet{store}, Disk: disk, GetHistory: store.Erasure.GetHistory,
 		OnStartLoss: func() { store.stats.CorruptReplicas++ },
 	}}
 	store.sender = snapshot.NewSender(snapshot.SenderOptions{
@@ -35,17 +37,22 @@ func newStore(options Options) *Store {
 		Random: options.Random, Logger: options.Logger, HasShard: store.HasShardFiles, OnReadError: store.handleReadError,
 		PermitsSnapshot: func(id identity.ShardID) bool { return store.Repair.Adoption.PermitsSnapshot(id) },
 	})
-	store.scrubber = &scheduler.Scrubber{ScrubOptions: scheduler.ScrubOptions{
+	store.Scrubber = &scheduler.Scrubber{ScrubOptions: scheduler.ScrubOptions{
 		NodeID: options.NodeID, Period: budgets.ScrubPeriod, Replicas: replicaSet{store},
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 	}}
-	store.scheduler = &scheduler.Scheduler{Options: scheduler.Options{
+	store.Scheduler = &scheduler.Scheduler{Options: scheduler.Options{
 		Budgets: scheduler.Budgets{
 			WriteBufferBytes: budgets.WriteBufferBytes, BlockCacheBytes: budgets.BlockCacheBytes, TombstoneBytes: budgets.TombstoneBytes,
 			LogBytes: budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
 		},
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
-		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: store.disk, Erasure: store.erasure, Scrubber: store.scrubber,
+		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: disk, Erasure: store.Erasure, Scrubber: store.Scrubber,
+	}}
+	store.Disk = scheduler.NewDiskMonitor(store.Scheduler, store.volumes, options.DataDirectory, store.fail)
+	store.Inspector = &inspection.Inspector{Options: inspection.Options{
+		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
+		CheckShard: func(id identity.ShardID) *pb.Error { return store.Repair.Adoption.CheckShard(id) },
 	}}
 	return store
 }
@@ -53,19 +60,24 @@ func newStore(options Options) *Store {
 // attachStorage gives the components the engine, the log and the host, before any replica is opened.
 func (store *Store) attachStorage() {
 	options := &store.options
-	store.scheduler.AttachStorage(store.engine, store.log, store.host)
+	store.Scheduler.AttachStorage(store.engine, store.log, store.host)
 	store.skippedSplits = skippedsplit.NewRegistry(options.NodeID, store.log)
+	store.Voters = &timestamplimit.VoterReporter{
+		Host: store.host, FindReplica: replicaSet{store}.FindRunningReplica, OnReport: listener{store}.OnVoterReport,
+	}
 	store.Timestamps = &timestamplimit.Limiter{Options: timestamplimit.Options{
 		NodeID: options.NodeID, Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Host: store.host,
 		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes,
-		AppendReplicas: store.AppendReplicas, MakeVoterReport: store.makeVoterReport,
+		AppendReplicas: store.AppendReplicas, Voters: store.Voters,
 	}}
 	store.Verifier = &verification.Verifier{Options: verification.Options{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
-		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, Replicas: store, OnReadError: store.scrubber.ReportStorageError,
+		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
 	}}
-	store.receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{
+	store.Snapshots = snapshot.NewReceiver(snapshot.ReceiverOptions{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,
-		Engine: store.engine, Installer: snapshotInstaller{store}, OnTransferStarted: store.sampleErasedThrough, OnFailure: store.fail,
+		Engine: store.engine, Installer: snapshotInstaller{store}, OnFailure: store.fail,
+		OnTransferStarted: func() { store.Watermarks.RecordSample() },
 	})
+	store.Watermarks = scheduler.NewWatermarkSampler(store.Scheduler, store.Snapshots.AddWatermarks, store.sender.AddWatermarks)
 }

@@ -42,7 +42,7 @@ func startClusterWithLargeTable(t *testing.T) *testCluster {
 // scrubUntilCorrupt returns when the scrub has stopped the node's replica and recorded that.
 func (cluster *testCluster) scrubUntilCorrupt(node *testNode) {
 	cluster.waitUntil("the detection", time.Minute, func() bool {
-		node.store.scrubber.SetPeriod(node.store.scrubber.Period)
+		node.store.Scrubber.SetPeriod(node.store.Scrubber.Period)
 		return len(node.store.Repair.ListCorruptShards()) > 0 && !node.store.shardsByID[testShardID].isBusy
 	})
 }

@@ -134,7 +134,7 @@ func TestThreeReplicasThatFindCorruptionWhileRunningWaitForOperator(t *testing.T
 	require.Equal(t, "acknowledged", cluster.get("first"))
 	for _, node := range holders {
 		node.process.Post(func() {
-			node.store.ReportStorageError(node.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
+			node.store.Scrubber.ReportStorageError(node.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
 		})
 	}
 	cluster.world.RunFor(time.Second)
@@ -269,7 +269,7 @@ func TestLossOfAChildOutlastsTheSpanOfItsParent(t *testing.T) {
 		}
 	}
 	node.process.Post(func() {
-		node.store.ReportStorageError(node.store.shardsByID[childID].replica.GetMachine(), lsm.ErrCorruption)
+		node.store.Scrubber.ReportStorageError(node.store.shardsByID[childID].replica.GetMachine(), lsm.ErrCorruption)
 	})
 	cluster.world.RunFor(time.Second)
 	node.cutPower()

@@ -127,7 +127,7 @@ func TestOrdinaryElectionIgnoresVoteForAnEarlierIncarnation(t *testing.T) {
 	const voteDelay = 3 * time.Second
 	cluster := startTestCluster(t, 5)
 	for _, node := range cluster.nodes {
-		node.store.SetGCPolicy(cluster.makeGCPolicy(time.Hour, 2*time.Hour)) // The log must not grow while the shard is idle.
+		node.store.Erasure.SetPolicy(cluster.makeGCPolicy(time.Hour, 2*time.Hour)) // The log must not grow while the shard is idle.
 	}
 	cluster.world.RunFor(time.Second)
 	leader, followers := cluster.waitForLeader(), cluster.listFollowers()

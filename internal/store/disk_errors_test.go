@@ -139,7 +139,7 @@ func TestScrubFindsCorruptTableFooter(t *testing.T) {
 	damaged := cluster.listFollowers()[0]
 	tablePath := damaged.listTables()[0]
 	require.True(t, damaged.fileSystem.Corrupt(tablePath, int64(len(damaged.fileSystem.ReadFile(tablePath))-1)))
-	damaged.store.scrubber.SetPeriod(period)
+	damaged.store.Scrubber.SetPeriod(period)
 	cluster.world.RunFor(10 * period)
 	require.Positive(t, damaged.store.GetStats().ScrubbedBytes)
 	require.Equal(t, uint64(1), damaged.store.GetStats().CorruptReplicas)

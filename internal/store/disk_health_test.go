@@ -87,12 +87,12 @@ func TestLeaderWhoseTableReadHangsHandsOver(t *testing.T) {
 	require.NotEqual(t, stalled.id, cluster.waitForLeader().id)
 	cluster.world.RunFor(time.Minute)
 	require.False(t, stalled.liveness.CanLead(stalled.id))
-	require.Equal(t, "disk stalled", stalled.store.GetDiskFault())
+	require.Equal(t, "disk stalled", stalled.store.Disk.GetDiskFault())
 	require.Equal(t, 4, cluster.countHealthyVoters())
 
 	finishRead()
 	cluster.world.RunFor(time.Second)
-	require.Empty(t, stalled.store.GetDiskFault())
+	require.Empty(t, stalled.store.Disk.GetDiskFault())
 	cluster.waitUntil("the node may lead", time.Minute, func() bool { return stalled.liveness.CanLead(stalled.id) })
 }
 

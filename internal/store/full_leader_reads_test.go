@@ -134,7 +134,7 @@ func TestCutoffPollsLeaveTheSpaceForAStart(t *testing.T) {
 	for range 1000 {
 		for _, node := range cluster.nodes {
 			node.process.Post(func() {
-				node.store.PollVoter(testShardID, node.store.options.Clock.GetPhysicalTime(), func(*storepb.VoterReport) {})
+				node.store.Voters.PollVoter(testShardID, node.store.options.Clock.GetPhysicalTime(), func(*storepb.VoterReport) {})
 			})
 		}
 		cluster.world.RunFor(250 * time.Millisecond)

@@ -59,7 +59,7 @@ func TestKeptFilesStayForAnotherShardWhenASnapshotDoesNotFit(t *testing.T) {
 	}
 	cluster.put("z", "value")
 	cluster.world.RunFor(5 * time.Second)
-	require.True(t, damaged.store.disk.IsFull())
+	require.True(t, damaged.store.Disk.IsFull())
 	require.Subset(t, damaged.listTables(), expectedPaths, "no leader of the parent has shown that it does without them")
 
 	cluster.world.SetFilter(nil)

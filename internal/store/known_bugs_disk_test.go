@@ -71,7 +71,7 @@ func TestReplicasThatShareACorruptTableAreRebuiltOnADiskThatHoldsThemOnce(t *tes
 	cluster.requestCheckpoints()
 	damaged := cluster.listFollowers()[0]
 	// Tables may use 50 KiB more, which is less than a compaction or a snapshot of either part needs.
-	cluster.fillDisk(damaged, int64(damaged.store.disk.GetLogReserve(env.DiskUsage{TotalBytes: 64 << 20}))+50<<10)
+	cluster.fillDisk(damaged, int64(damaged.store.Disk.GetLogReserve(env.DiskUsage{TotalBytes: 64 << 20}))+50<<10)
 	cluster.splitShard("m", childID)
 	cluster.world.RunFor(time.Second)
 	damaged.kill()

@@ -22,7 +22,7 @@ func TestResultsExpireAfterTheHistoryIsRaised(t *testing.T) {
 		cluster := startTestCluster(t, 5)
 		cluster.world.RunFor(5 * time.Second)
 		for _, node := range cluster.nodes {
-			node.store.SetGCPolicy(cluster.makeGCPolicy(history, history+20*time.Second))
+			node.store.Erasure.SetPolicy(cluster.makeGCPolicy(history, history+20*time.Second))
 		}
 		put := cluster.makePut("key", "value")
 		put.Write.Id.ClientId++

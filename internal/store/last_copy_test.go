@@ -104,7 +104,7 @@ func TestAcceptanceOfDataLossAppliesToOneStart(t *testing.T) {
 func TestSoleVoterThatFindsCorruptionKeepsItsLog(t *testing.T) {
 	cluster, node := startSoleVoter(t)
 	node.process.Post(func() {
-		node.store.ReportStorageError(node.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
+		node.store.Scrubber.ReportStorageError(node.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
 	})
 	cluster.world.RunFor(time.Second)
 	node.kill()
@@ -115,7 +115,7 @@ func TestSoleVoterThatFindsCorruptionKeepsItsLog(t *testing.T) {
 
 func TestScrubDoesNotCountALearnerAsAPeer(t *testing.T) {
 	_, node := startSoleVoter(t, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(2, 2)), Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER})
-	require.Empty(t, node.store.scrubber.ListShards())
+	require.Empty(t, node.store.Scrubber.ListShards())
 }
 
 func (node *testNode) listVolume(volumeName string) []string {
@@ -130,7 +130,7 @@ func TestDetachedVolumeIsNeitherWrittenNorTakenForCorruption(t *testing.T) {
 			node := cluster.listFollowers()[0]
 			var failure error
 			node.store.options.OnFailure = func(err error) { failure = err }
-			node.store.scrubber.SetPeriod(time.Second)
+			node.store.Scrubber.SetPeriod(time.Second)
 			node.removeAndSave(t, node.listVolume(volumeName)...)
 			cluster.world.RunFor(5 * time.Second)
 			require.Zero(t, node.store.GetStats().CorruptReplicas)
@@ -183,7 +183,7 @@ func TestTableThatCannotBeOpenedDoesNotStopTheNode(t *testing.T) {
 	err := view.VerifyPaths()
 	require.ErrorIs(t, err, syscall.EMFILE)
 	node.fileSystem.SetInjector(nil)
-	node.process.Post(func() { node.store.ReportStorageError(machine, err) })
+	node.process.Post(func() { node.store.Scrubber.ReportStorageError(machine, err) })
 	cluster.requireValueOnReplica(node, "second", cluster.put("second", "value"), "value")
 	require.Zero(t, node.store.GetStats().CorruptReplicas)
 }

@@ -53,7 +53,8 @@ func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, 
 // startChildren starts the shards that parent has split off.
 func (store *Store) startChildren(parent *replica.Replica, children []*shard.Machine) {
 	parentShard := store.shardsByID[parent.GetShardID()]
-	parentShard.span, parentShard.load = parent.GetMachine().GetState().Descriptor.GetKeySpan(), loadSamples{requestCount: parentShard.load.requestCount}
+	parentShard.span = parent.GetMachine().GetState().Descriptor.GetKeySpan()
+	parentShard.load.ClearSamples()
 	parentShard.schedule.RequestCompaction()
 	for _, machine := range children {
 		local, err := store.openReplica(machine)
@@ -171,7 +172,7 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 // shard would not notice.
 func (store *Store) requestRepairs() {
 	for local := range store.listShards() {
-		if local.corruption == nil || local.isBusy || store.receiver.FindTransfer(local.id) != nil {
+		if local.corruption == nil || local.isBusy || store.Snapshots.FindTransfer(local.id) != nil {
 			continue
 		}
 		for _, peer := range local.peers {
@@ -221,13 +222,8 @@ func (store *Store) handlePeerEvent(node identity.NodeID, event liveness.Event) 
 	}
 }
 
-// ReportStorageError reports the failure of a background read of machine. See Scrubber.ReportStorageError.
-func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
-	store.scrubber.ReportStorageError(machine, err)
-}
-
 // handleReadError is ReportStorageError for a read that a client or a follower waits for. Another leader can serve it meanwhile.
 func (store *Store) handleReadError(failed *replica.Replica, err error) {
-	store.ReportStorageError(failed.GetMachine(), err)
+	store.Scrubber.ReportStorageError(failed.GetMachine(), err)
 	failed.RequestTransfer()
 }

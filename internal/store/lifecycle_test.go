@@ -64,7 +64,7 @@ func TestMoveReplacesLeaderAndErasesItsFiles(t *testing.T) {
 	})
 	cluster.waitUntil("the removal", 500*time.Millisecond, func() bool { return len(leader.store.shardsByID) == 0 })
 	cluster.requireValueOnReplica(target, "key", commitTimestamp, secret)
-	cluster.waitUntil("the erasure", 5*time.Second, func() bool { return leader.store.GetErasedThrough() == hlc.MaxTimestamp })
+	cluster.waitUntil("the erasure", 5*time.Second, func() bool { return leader.store.Watermarks.GetErasedThrough() == hlc.MaxTimestamp })
 	require.False(t, leader.hasBytes(secret))
 
 	leader.kill()
@@ -88,10 +88,10 @@ func TestOverwrittenValueLeavesEveryDiskByDeadline(t *testing.T) {
 	cluster.world.RunFor(40 * time.Second)
 	commitTimestamp := cluster.put("key", "replacement")
 	require.True(t, cluster.nodes[0].hasBytes(secret))
-	require.Less(t, cluster.nodes[0].store.GetErasedThrough(), hlc.Timestamp(commitTimestamp))
+	require.Less(t, cluster.nodes[0].store.Watermarks.GetErasedThrough(), hlc.Timestamp(commitTimestamp))
 	cluster.world.RunFor(30 * time.Second)
 	for _, node := range cluster.nodes {
-		require.GreaterOrEqual(t, node.store.GetErasedThrough(), hlc.Timestamp(commitTimestamp))
+		require.GreaterOrEqual(t, node.store.Watermarks.GetErasedThrough(), hlc.Timestamp(commitTimestamp))
 		require.False(t, node.hasBytes(secret))
 	}
 }

@@ -20,19 +20,6 @@ func (store *Store) ReadStateAfter(id identity.ShardID, span keyspan.Span, asOf 
 	})
 }
 
-// ReadKeyHistories runs Machine.ReadKeyHistories on a worker. done runs on the loop.
-func (store *Store) ReadKeyHistories(id identity.ShardID, query shard.HistoryQuery,
-	done func(histories []shard.KeyHistory, threshold hlc.Timestamp, failure *pb.Error),
-) {
-	var threshold hlc.Timestamp
-	read := func(machine *shard.Machine) (histories []shard.KeyHistory, err error) {
-		histories, threshold, err = machine.ReadKeyHistories(query)
-		return histories, err
-	}
-	finish := func(histories []shard.KeyHistory, failure *pb.Error) { done(histories, threshold, failure) }
-	inspectVersions(store, id, shard.GetKeyHull(query.Keys), query.ReadTimestamp, func() *pb.Error { return nil }, finish, read)
-}
-
 // ProposeLoad is Replica.ProposeLoad on a shard that this node leads.
 func (store *Store) ProposeLoad(id identity.ShardID, load *shardpb.Load, done func(shard.Result)) {
 	target, failure := store.findReplica(id)

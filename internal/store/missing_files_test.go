@@ -14,7 +14,7 @@ func TestScrubFindsATableThatWasRemovedOrReplaced(t *testing.T) {
 			cluster.put("key", makeIncompressibleValue(256<<10))
 			cluster.world.RunFor(40 * time.Second) // The erasure deadline flushes the row.
 			damaged, peer := cluster.listFollowers()[0], cluster.listFollowers()[1]
-			damaged.store.scrubber.SetPeriod(time.Second)
+			damaged.store.Scrubber.SetPeriod(time.Second)
 			cluster.world.RunFor(5 * time.Second)
 			require.Zero(t, damaged.store.GetStats().CorruptReplicas)
 

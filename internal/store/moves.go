@@ -37,25 +37,9 @@ func (store *Store) ObserveMembership(committed *pb.ShardDescriptor) {
 	}
 }
 
-// GetDiskSpareBytes returns the free space above the reserve, which new replicas may use.
-func (store *Store) GetDiskSpareBytes() uint64 {
-	return store.disk.GetUnreservedBytes()
-}
-
 // LacksReplica reports whether the shard has no running replica, although the replica id is not known to be removed.
 func (store *Store) LacksReplica(shardID identity.ShardID, id identity.ReplicaID) bool {
 	local := store.shardsByID[shardID]
 	isRunning := local != nil && local.replica != nil && local.replicaID.GetSequence() >= id.GetSequence()
 	return !isRunning && !store.isRemoved(shardID, id)
-}
-
-// SnapshotWrite identifies the write of one chunk of an incoming snapshot.
-type SnapshotWrite struct{ transferID, sequence uint64 }
-
-// ListSnapshotWrites returns the writes in progress, in no order.
-func (store *Store) ListSnapshotWrites() (writes []SnapshotWrite) {
-	for transferID, sequence := range store.receiver.ListWrites() {
-		writes = append(writes, SnapshotWrite{transferID, sequence})
-	}
-	return writes
 }

@@ -48,7 +48,7 @@ func (store listener) OnRouteChanged(changed *replica.Replica) {
 
 func (store listener) OnLeaderState(leader *replica.Replica) {
 	if leader.GetState().GCThreshold == 0 { // Its replicas publish the first threshold before they have much to flush.
-		store.scheduler.ProposeMaintenance(store.shardsByID[leader.GetShardID()].getScheduledShard(),
+		store.Scheduler.ProposeMaintenance(store.shardsByID[leader.GetShardID()].getScheduledShard(),
 			store.options.Clock.GetPhysicalTime(), store.options.Loop.GetMonotonicTime())
 	}
 	store.finishPendingSplit(store.shardsByID[leader.GetShardID()])
@@ -100,12 +100,12 @@ func (store listener) OnSnapshotNeeded(leader *replica.Replica, follower identit
 	store.sender.QueueTransfer(leader, follower)
 }
 
-func (store listener) OnApplyTaskFinished() { store.scheduler.CheckBufferGrowth() }
+func (store listener) OnApplyTaskFinished() { store.Scheduler.CheckBufferGrowth() }
 
 func (store listener) OnCheckpointFinished(finished *replica.Replica) {
 	store.shardsByID[finished.GetShardID()].schedule.RequestCompaction()
 	store.sender.StartTransfers()
-	store.scheduler.EnforceBudgets()
+	store.Scheduler.EnforceBudgets()
 }
 
 func (store listener) OnRemoved(removed *replica.Replica) {
@@ -134,4 +134,12 @@ func (store listener) OnDataLoss(local *replica.Replica) {
 
 func (store listener) OnVerified(verified *replica.Replica) {
 	store.Repair.RecordCompleteShard(verified.GetState().Descriptor)
+}
+
+func (store listener) OnVoterReport(voter *replica.Replica, report *storepb.VoterReport) {
+	for _, observer := range store.observers {
+		if observer.OnVoterReport != nil {
+			observer.OnVoterReport(voter, report)
+		}
+	}
 }

@@ -24,8 +24,8 @@ func TestAllOverdueSegmentsAreReleasedTogether(t *testing.T) {
 	lastIndex := local.GetCheckpointState().AppliedIndex
 	require.Less(t, store.log.GetPinningGroups()[0].LastIndex, lastIndex-8)
 
-	store.SetReportedErasedThrough(store.options.Clock.GetPhysicalTime())
-	store.scheduler.TruncateLog()
+	store.Erasure.SetReportedErasedThrough(store.options.Clock.GetPhysicalTime())
+	store.Scheduler.TruncateLog()
 	for _, pin := range store.log.GetPinningGroups() {
 		require.GreaterOrEqual(t, pin.LastIndex, lastIndex)
 	}

@@ -59,7 +59,7 @@ func TestCheckpointsThatReleaseAnOldSegmentAreSpreadOut(t *testing.T) {
 			}
 		}
 		require.Less(t, runningCount, shardCount*2/3)
-		return leader.store.GetErasedThrough() >= startTimestamp
+		return leader.store.Watermarks.GetErasedThrough() >= startTimestamp
 	})
 }
 
@@ -72,20 +72,20 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 	cluster.put("key", "value")
 	store := cluster.waitForLeader().store
 	getRateMiB := func(backlogMiB int64) float64 {
-		store.scheduler.MeasureGarbage()
-		return store.scheduler.ComputeCompactionRate(backlogMiB<<20) / (1 << 20)
+		store.Scheduler.MeasureGarbage()
+		return store.Scheduler.ComputeCompactionRate(backlogMiB<<20) / (1 << 20)
 	}
-	store.SetGCPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))
+	store.Erasure.SetPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))
 	require.Equal(t, []float64{32, 150}, []float64{getRateMiB(60), getRateMiB(600)})
 
-	store.scheduler.Executor = saturatedExecutor{store.options.Executor}
+	store.Scheduler.Executor = saturatedExecutor{store.options.Executor}
 	require.Equal(t, []float64{4, 50}, []float64{getRateMiB(12), getRateMiB(600)})
 
-	usage := store.disk.GetUsage()
-	store.recordDiskUsage(env.DiskUsage{TotalBytes: usage.TotalBytes, AvailableBytes: store.disk.GetReserve(usage) - 1})
+	usage := store.Disk.GetUsage()
+	store.Disk.RecordDiskUsage(env.DiskUsage{TotalBytes: usage.TotalBytes, AvailableBytes: store.Disk.GetReserve(usage) - 1})
 	require.EqualValues(t, 150, getRateMiB(600))
-	store.recordDiskUsage(usage)
+	store.Disk.RecordDiskUsage(usage)
 
-	store.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
+	store.Erasure.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
 	require.EqualValues(t, 150, getRateMiB(600))
 }

@@ -37,7 +37,7 @@ func TestSlowRebuildKeepsNoPurgedRowOfAnotherShard(t *testing.T) {
 	require.True(t, damaged.hasBytes(secret))
 
 	cluster.world.RunFor(30 * time.Second)
-	incoming := damaged.store.receiver.FindTransfer(testShardID)
+	incoming := damaged.store.Snapshots.FindTransfer(testShardID)
 	require.NotNil(t, incoming, "the snapshot is in progress")
 	senderLog := leader.store.shardsByID[testShardID].replica.GetLogGroup()
 	require.LessOrEqual(t, senderLog.GetBaseIndex(), incoming.State.AppliedIndex, "the sender keeps the entries after its snapshot")

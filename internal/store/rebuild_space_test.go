@@ -21,7 +21,7 @@ func TestSharedCorruptTableStaysUntilEachOfItsShardsHasALeader(t *testing.T) {
 	cluster.requestCheckpoints()
 	damaged := cluster.listFollowers()[0]
 	// Tables may use 50 KiB more, which is less than a compaction or a snapshot of either part needs.
-	cluster.fillDisk(damaged, int64(damaged.store.disk.GetLogReserve(env.DiskUsage{TotalBytes: 64 << 20}))+50<<10)
+	cluster.fillDisk(damaged, int64(damaged.store.Disk.GetLogReserve(env.DiskUsage{TotalBytes: 64 << 20}))+50<<10)
 	cluster.splitShard("m", childID)
 	cluster.world.RunFor(time.Second)
 	sharedPath := damaged.findLargestTable()
@@ -77,7 +77,7 @@ func TestLostReplicaIsRebuiltIntoTheReserve(t *testing.T) {
 			cluster.fillDisk(damaged, freeBytes)
 			cluster.waitForLeader().store.sender.BytesPerSecond = 512 << 10 // The disk is measured during the transfer.
 			cluster.startNode(damaged)
-			require.Equal(t, uint64(reserveBytes), damaged.store.disk.GetReserve(env.DiskUsage{TotalBytes: 64 << 20}))
+			require.Equal(t, uint64(reserveBytes), damaged.store.Disk.GetReserve(env.DiskUsage{TotalBytes: 64 << 20}))
 			cluster.world.RunFor(20 * time.Second)
 			assert.True(knownbug.ExpectFailure(t, "kept-log-blocks-rebuild"), damaged.isVerified())
 			require.NoError(t, damaged.fileSystem.Remove("/data/filler"))

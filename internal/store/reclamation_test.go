@@ -197,6 +197,6 @@ func TestOverwritesOfCompressibleRowsCauseNoRewritesThatCannotFit(t *testing.T) 
 		node.fileSystem.SetCapacity(int64(node.getFileBytes("")) + 320<<10)
 		cluster.world.RunFor(500 * time.Millisecond)
 	}
-	require.True(t, node.store.disk.IsFull())
+	require.True(t, node.store.Disk.IsFull())
 	require.Less(t, tableCount, 10, "only checkpoints may create tables")
 }

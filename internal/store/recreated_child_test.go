@@ -69,7 +69,7 @@ func (cluster *testCluster) killAfterLogSync(node *testNode) {
 
 func (node *testNode) reportCorruption(id identity.ShardID) {
 	node.process.Post(func() {
-		node.store.ReportStorageError(node.store.shardsByID[id].replica.GetMachine(), lsm.ErrCorruption)
+		node.store.Scrubber.ReportStorageError(node.store.shardsByID[id].replica.GetMachine(), lsm.ErrCorruption)
 	})
 }
 

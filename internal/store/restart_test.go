@@ -39,7 +39,7 @@ func TestLeaderFailureCostsBoundedVirtualTime(t *testing.T) {
 func TestIdleShardSendsNoMessages(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	for _, node := range cluster.nodes {
-		node.store.SetGCPolicy(cluster.makeGCPolicy(time.Hour, 2*time.Hour))
+		node.store.Erasure.SetPolicy(cluster.makeGCPolicy(time.Hour, 2*time.Hour))
 	}
 	cluster.world.RunFor(time.Second)
 	messageCount := 0

@@ -65,7 +65,7 @@ func TestResumedOriginalOfACopiedDiskCountsInNoPoll(t *testing.T) {
 	reports := map[identity.NodeID]*storepb.VoterReport{}
 	addReport := func(node *testNode) {
 		voter, _ := node.store.findReplica(testShardID)
-		reports[node.id] = node.store.makeVoterReport(voter)
+		reports[node.id] = node.store.Voters.MakeVoterReport(voter)
 	}
 	info, _ := followers[0].findReplica(testShardID)
 	hasQuorum := func() bool {

@@ -30,7 +30,7 @@ func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
 	}
 	cluster.world.RunFor(40 * time.Second) // The erasure deadline flushes the rows.
 	damaged := cluster.listFollowers()[0]
-	damaged.store.scrubber.SetPeriod(period)
+	damaged.store.Scrubber.SetPeriod(period)
 	previous := damaged.store.GetStats()
 	cluster.world.RunFor(2 * period)
 	stats := damaged.store.GetStats()
@@ -64,7 +64,7 @@ func TestScrubRebuildsOnlyAfterRepeatedReadErrors(t *testing.T) {
 			return syscall.EIO
 		})
 		for failureCount > 0 {
-			damaged.store.scrubber.SetPeriod(damaged.store.scrubber.Period)
+			damaged.store.Scrubber.SetPeriod(damaged.store.Scrubber.Period)
 			cluster.world.RunFor(scheduler.SweepInterval)
 			require.Less(t, cluster.world.GetMonotonicTime(), time.Minute)
 		}

@@ -31,7 +31,7 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 		respond(&pb.Response{Error: failure})
 		return
 	}
-	local.load.recordRequest(key, request)
+	local.load.RecordRequest(key, request)
 	store.serveOnShard(local.id, local, request, guard, respond)
 }
 
@@ -79,7 +79,7 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	case request.MultiGet != nil && local.span.ContainsSpan(shard.GetKeyHull(request.MultiGet.Keys)):
 		target.Read(request, shard.GetKeyHull(request.MultiGet.Keys), timestamp, respondToRead)
 	case request.GetUsage != nil && local.span.ContainsSpan(request.GetUsage.Span.GetKeySpan()):
-		store.serveUsage(target, request.GetUsage.Span.GetKeySpan(), respondToRead)
+		store.Inspector.ServeUsage(target, request.GetUsage.Span.GetKeySpan(), respondToRead)
 	case request.Scan == nil && request.MultiGet == nil && request.GetUsage == nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a direct request must be a write, a get or a scan")
 	case request.Scan != nil && local.span.ContainsSpan(request.Scan.Span.GetKeySpan()):

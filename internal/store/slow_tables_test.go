@@ -35,7 +35,7 @@ func TestSteadilySlowTablesReportAStableDiskFault(t *testing.T) {
 	changeCount, previousFault := 0, ""
 	for range 600 {
 		cluster.world.RunFor(100 * time.Millisecond)
-		if fault := node.store.GetDiskFault(); fault != previousFault {
+		if fault := node.store.Disk.GetDiskFault(); fault != previousFault {
 			changeCount, previousFault = changeCount+1, fault
 		}
 	}
@@ -48,7 +48,7 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 	paused.process.SetStalled(env.TaskFlush, true)
 	cluster.fillShard()
 	cluster.world.RunFor(3 * volume.MaxBurstDelay)
-	require.Equal(t, "disk stalled", paused.store.GetDiskFault())
+	require.Equal(t, "disk stalled", paused.store.Disk.GetDiskFault())
 
 	file, err := paused.store.volumes.Create("/data/tables/slow")
 	require.NoError(t, err)
@@ -56,9 +56,9 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 		_, err = file.WriteAt([]byte{0}, offset)
 		require.NoError(t, err)
 		cluster.world.RunFor(volume.MaxBurstDelay)
-		require.Empty(t, paused.store.GetDiskFault())
+		require.Empty(t, paused.store.Disk.GetDiskFault())
 	}
-	require.Greater(t, paused.store.scheduler.GetPauseDuration(), 5*volume.MaxBurstDelay)
+	require.Greater(t, paused.store.Scheduler.GetPauseDuration(), 5*volume.MaxBurstDelay)
 }
 
 func TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag(t *testing.T) {

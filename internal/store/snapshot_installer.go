@@ -53,7 +53,7 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the node has failed")
 	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID):
 		return snapshot.MakeRefusal("the replica has been removed from its shard")
-	case store.disk.IsFull() && local == nil:
+	case store.Disk.IsFull() && local == nil:
 		if incoming.IsFromLeader {
 			store.Repair.RemoveKeptFilesForSnapshot()
 		}
@@ -100,7 +100,7 @@ func (store snapshotInstaller) discardCorruptTables(id identity.ShardID) {
 // except that an uninterrupted replica keeps its incarnation.
 func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, respond func(*storepb.SnapshotReply)) {
 	if reply := store.CheckSnapshot(incoming); reply != nil {
-		store.receiver.AbortTransfer(incoming)
+		store.Snapshots.AbortTransfer(incoming)
 		respond(reply)
 		return
 	}
@@ -135,11 +135,11 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 			}
 			machine, err = shard.Open(tree, metadata)
 			if err == nil {
-				usage, err = store.MeasureDisk()
+				usage, err = store.Disk.MeasureDisk()
 			}
 			return err
 		}, func(err error) {
-			store.receiver.FinishTransfer(incoming)
+			store.Snapshots.FinishTransfer(incoming)
 			if err == nil && machine != nil {
 				_, err = store.openReplica(machine)
 			}
@@ -165,7 +165,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 				incarnation = local.replica.OpenRejoin(true)
 			}
 			store.stats.InstalledSnapshots++
-			store.recordDiskUsage(usage) // A learner's first response must tell its leader if the snapshot has filled the disk.
+			store.Disk.RecordDiskUsage(usage) // A learner's first response must tell its leader if the snapshot has filled the disk.
 			store.startReplica(local, incarnation, childCampaignDelay)
 			if isNew && store.getRecordedDescriptor != nil {
 				store.ObserveDescriptor(store.getRecordedDescriptor(local.id)) // It skipped the shard while that was busy.

@@ -33,7 +33,7 @@ func TestCorruptReplicaLearnsOfItsRemoval(t *testing.T) {
 		return from != corrupt.id && to != corrupt.id
 	})
 	corrupt.process.Post(func() {
-		corrupt.store.ReportStorageError(corrupt.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
+		corrupt.store.Scrubber.ReportStorageError(corrupt.store.shardsByID[testShardID].replica.GetMachine(), lsm.ErrCorruption)
 	})
 	info, _ := leader.findReplica(testShardID)
 	cluster.runOperation(leader, func(done func(*pb.Error)) {

@@ -31,7 +31,7 @@ func TestTombstonesAreCheckpointedAndReduceTheOtherBudgets(t *testing.T) {
 		require.InEpsilon(t, 220*tombstoneCount, stats.TombstoneBytes, 0.25)
 		require.Positive(t, stats.ResultBytes)
 		stateBytes := stats.TombstoneBytes + stats.ResultBytes
-		require.Equal(t, budgets.WriteBufferBytes+budgets.BlockCacheBytes/8-stateBytes, node.store.scheduler.GetBufferBudget())
+		require.Equal(t, budgets.WriteBufferBytes+budgets.BlockCacheBytes/8-stateBytes, node.store.Scheduler.GetBufferBudget())
 		require.GreaterOrEqual(t, stats.Engine.CacheBytes, budgets.BlockCacheBytes/8)
 	}
 }

@@ -45,18 +45,10 @@ func (store *Store) ListReplicas() []ReplicaInfo {
 		tree := local.replica.GetMachine().GetTree().GetStats()
 		infos = append(infos, ReplicaInfo{
 			GCThreshold: local.replica.GetState().GetReadThreshold(),
-			Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.requestCount,
+			Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
 		})
 	}
 	return infos
-}
-
-// GetRequestCount returns the RequestCount of a shard's replica, or zero.
-func (store *Store) GetRequestCount(id identity.ShardID) uint64 {
-	if local := store.shardsByID[id]; local != nil {
-		return local.load.requestCount
-	}
-	return 0
 }
 
 // GetPutRefusal returns why a shard that this node leads would refuse a put now, or nothing.
@@ -72,11 +64,11 @@ func (store *Store) GetStats() Stats {
 	stats := store.stats
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
 	stats.PageCache = store.pageCache.GetStats()
-	stats.ResultBytes, stats.TombstoneBytes = store.scheduler.GetStateMemory()
+	stats.ResultBytes, stats.TombstoneBytes = store.Scheduler.GetStateMemory()
 	stats.SentSnapshots, stats.SentSnapshotBytes = store.sender.GetSentTotals()
-	stats.ScrubbedBytes = store.scrubber.GetScrubbedBytes()
-	stats.IsDiskFull = store.disk.IsFull()
-	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.disk.GetUsage().TotalBytes, store.disk.GetUsage().AvailableBytes
+	stats.ScrubbedBytes = store.Scrubber.GetScrubbedBytes()
+	stats.IsDiskFull = store.Disk.IsFull()
+	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.Disk.GetUsage().TotalBytes, store.Disk.GetUsage().AvailableBytes
 	return stats
 }
 

@@ -29,7 +29,9 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/store/repair"
+	"github.com/wilvane/tidemark/internal/store/requestsample"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
@@ -37,7 +39,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store/verification"
 	"github.com/wilvane/tidemark/internal/store/volume"
 	"github.com/wilvane/tidemark/internal/transport"
-	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // Responder receives the one response to a request.
@@ -91,9 +92,14 @@ type Store struct {
 	Repair     *repair.Manager
 	Timestamps *timestamplimit.Limiter
 	Verifier   *verification.Verifier
-
-	// usageEstimateCount and versionScanCount are the numbers of those tasks on the executor.
-	usageEstimateCount, versionScanCount int
+	Voters     *timestamplimit.VoterReporter
+	Inspector  *inspection.Inspector
+	Scheduler  *scheduler.Scheduler
+	Erasure    *scheduler.ErasureSchedule
+	Watermarks *scheduler.WatermarkSampler
+	Scrubber   *scheduler.Scrubber
+	Disk       *scheduler.DiskMonitor
+	Snapshots  *snapshot.Receiver
 
 	options   Options
 	volumes   *volume.FS
@@ -115,17 +121,9 @@ type Store struct {
 	skippedSplits *skippedsplit.Registry
 	hasFailed     bool
 
-	disk      *diskspace.Tracker
-	erasure   *scheduler.ErasureSchedule
-	scheduler *scheduler.Scheduler
-	scrubber  *scheduler.Scrubber
-	sender    *snapshot.Sender
-	receiver  *snapshot.Receiver
+	sender *snapshot.Sender
 
 	nextSweepTime time.Duration
-	isReclaiming  bool
-	// lowestWatermarks are the lowest since TakeWatermarks last ran.
-	lowestWatermarks watermark.Map
 }
 
 // localShard is a span that this node has reserved for a shard.
@@ -150,7 +148,7 @@ type localShard struct {
 	// isFinishingSplit is set while finishPendingSplit waits for its timer or its proposal.
 	isFinishingSplit bool
 
-	load     loadSamples
+	load     requestsample.Sampler
 	schedule scheduler.ShardState
 }
 
@@ -168,7 +166,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
-	store.receiver.RegisterHandler(options.Endpoint)
+	store.Snapshots.RegisterHandler(options.Endpoint)
 	store.Verifier.RegisterHandlers()
 	store.Timestamps.RegisterHandler()
 	options.Liveness.Subscribe(store.handlePeerEvent)
@@ -224,12 +222,6 @@ func openFiles(options Options) (*Store, error) {
 // Close releases the store's files. The loop and the executor must have stopped.
 func (store *Store) Close() error {
 	return errors.Join(store.log.Close(), store.engine.Close())
-}
-
-// GetSyncDelay returns the age of the log write in progress, plus the time for those that wait. The tables may
-// be on another volume, so their delay counts too.
-func (store *Store) GetSyncDelay() time.Duration {
-	return max(store.log.EstimateBacklogDelay(), store.volumes.GetTableDelay())
 }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
@@ -386,11 +378,11 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 	options := store.options
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
-		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.disk.Policy},
+		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.Disk.Policy},
 		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
-		PaceFlush: store.scheduler.PaceFlush, PaceCompaction: store.scheduler.PaceCompaction,
+		PaceFlush: store.Scheduler.PaceFlush, PaceCompaction: store.Scheduler.PaceCompaction,
 	}
 	store.engine, recovered, err = store.Repair.OpenEngine(engineOptions)
 	return recovered, err

@@ -19,7 +19,7 @@ func stopFollowerOnTightDisk(t *testing.T, fillCount int) (*testCluster, *testNo
 	node := cluster.listFollowers()[0]
 	cluster.fillDisk(node, 16<<20+256<<10)
 	cluster.world.RunFor(time.Second)
-	require.False(t, node.store.disk.IsFull())
+	require.False(t, node.store.Disk.IsFull())
 	node.kill()
 	return cluster, node
 }
@@ -63,7 +63,7 @@ func TestSetAsideSegmentsStayOnAFullDiskWithoutAQuorum(t *testing.T) {
 	expectedPaths := node.listFiles(".log")
 	expectedPaths = expectedPaths[:len(expectedPaths)-1]
 	cluster.world.RunFor(time.Minute)
-	require.True(t, node.store.disk.IsFull())
+	require.True(t, node.store.Disk.IsFull())
 	require.Subset(t, node.listFiles(".log"), expectedPaths)
 	require.True(t, node.store.log.HasSetAsideFiles(), "a leader without a quorum may lack committed entries")
 }

@@ -139,7 +139,7 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
 			delete(balancer.splitting, shardID)
 			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
-			if len(key) > 0 && (uint64(replica.Bytes) > options.SplitBytes || !balancer.options.Store.DividesRequests(shardID, key)) {
+			if len(key) > 0 && (uint64(replica.Bytes) > options.SplitBytes || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
 				balancer.SplitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
 			}
 		})
@@ -216,7 +216,7 @@ func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, re
 			delete(balancer.splitting, shardID)
 			if failure == nil {
 				balancer.stats.SplitCount++
-				balancer.meter.recordSplit(shardID, balancer.options.Store.GetRequestCount(shardID), childIDs)
+				balancer.meter.recordSplit(shardID, balancer.options.Store.GetRequestSampler(shardID).GetRequestCount(), childIDs)
 				balancer.options.Logger.Info("split shard", "shard", shardID, "reason", reason, "first_child", childIDs[0], "child_count", len(childIDs))
 			}
 			done(childIDs, failure)

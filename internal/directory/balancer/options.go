@@ -11,15 +11,15 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/requestsample"
 )
 
 // Store is the node's set of replicas.
 type Store interface {
 	ListReplicas() []store.ReplicaInfo
-	GetRequestCount(id identity.ShardID) uint64
+	GetRequestSampler(id identity.ShardID) *requestsample.Sampler
 	FindSplitKey(id identity.ShardID, done func(key []byte))
 	GetLoadSplitKey(id identity.ShardID) []byte
-	DividesRequests(id identity.ShardID, key []byte) bool
 	Split(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, done func(*pb.Error))
 	PrepareToLead(ids []identity.ShardID, done func())
 	TransferLeader(id identity.ShardID, node identity.NodeID) *pb.Error

@@ -216,7 +216,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 		statistics, _ := process.Stat()
 		status.ResidentBytes = uint64(statistics.ResidentMemory())
 	}
-	disk, _ := server.Node.Store.MeasureDisk()
+	disk, _ := server.Node.Store.Disk.MeasureDisk()
 	status.DiskTotalBytes, status.DiskAvailableBytes = disk.TotalBytes, disk.AvailableBytes
 	return status, nil
 }
@@ -239,7 +239,7 @@ func (server *Server) DescribeReplicas() *pb.NodeStatus {
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		replica.PutRefusal = server.Node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
 		replica.ClientRefusal = server.Node.Store.Repair.GetClientRefusal(replica.Route.Shard.GetShardID())
-		replica.DiskFault = server.Node.Store.GetDiskFault()
+		replica.DiskFault = server.Node.Store.Disk.GetDiskFault()
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes
 		status.LagNanoseconds = max(status.LagNanoseconds, replica.LagNanoseconds)

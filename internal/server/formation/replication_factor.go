@@ -15,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/repair"
 )
 
 // upgradeIdentity raises the format version, and gives a member of format version 5 or lower its replication factor.
@@ -57,7 +57,7 @@ func upgradeIdentity(stored NodeIdentity, dataDirectory string) (NodeIdentity, e
 func (stored NodeIdentity) readMinVoterCount(dataDirectory string) (int, error) {
 	fileSystem := osfs.NewReadOnly()
 	voterCounts := directory.ReadVoterCounts(fileSystem, dataDirectory)
-	maps.Copy(voterCounts, store.ReadVoterCounts(fileSystem, dataDirectory))
+	maps.Copy(voterCounts, repair.ReadVoterCounts(fileSystem, dataDirectory))
 	if len(voterCounts) > 0 {
 		return slices.Min(slices.Collect(maps.Values(voterCounts))), nil
 	}

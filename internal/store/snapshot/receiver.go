@@ -3,7 +3,6 @@ package snapshot
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"syscall"
 
 	"github.com/minio/minlz"
@@ -228,13 +227,15 @@ func (receiver *Receiver) ListStates() (states []*shard.State) {
 	return states
 }
 
-// ListWrites yields the transfer ID and the next sequence of each transfer that is writing a chunk, in no order.
-func (receiver *Receiver) ListWrites() iter.Seq2[uint64, uint64] {
-	return func(yield func(transferID, sequence uint64) bool) {
-		for _, incoming := range receiver.transfers {
-			if incoming.timeout == nil && !yield(incoming.transferID, incoming.nextSequence) {
-				return
-			}
+// ChunkWrite identifies the write of one chunk of an incoming snapshot.
+type ChunkWrite struct{ transferID, sequence uint64 }
+
+// ListWrites returns the writes in progress, in no order.
+func (receiver *Receiver) ListWrites() (writes []ChunkWrite) {
+	for _, incoming := range receiver.transfers {
+		if incoming.timeout == nil {
+			writes = append(writes, ChunkWrite{incoming.transferID, incoming.nextSequence})
 		}
 	}
+	return writes
 }

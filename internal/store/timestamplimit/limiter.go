@@ -42,8 +42,7 @@ type Options struct {
 	Routes, DirectoryRoutes *routing.Cache
 	// AppendReplicas appends the running replicas to its argument.
 	AppendReplicas func([]*replica.Replica) []*replica.Replica
-	// MakeVoterReport returns nil for an unverified replica.
-	MakeVoterReport func(*replica.Replica) *storepb.VoterReport
+	Voters         *VoterReporter
 }
 
 // Limiter decides whether a request may use a timestamp. It belongs to the node's event loop.
@@ -205,7 +204,7 @@ func (limiter *Limiter) handleTimestampPoll(_ identity.NodeID, _ *storepb.Highes
 	reply := &storepb.HighestTimestamp{}
 	for _, running := range limiter.AppendReplicas(nil) {
 		limiter.ObserveIssuedTimestamp(running.GetHighestLogTimestamp())
-		if report := limiter.MakeVoterReport(running); report != nil {
+		if report := limiter.Voters.MakeVoterReport(running); report != nil {
 			reply.Reports = append(reply.Reports, report)
 		}
 	}

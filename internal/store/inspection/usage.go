@@ -1,4 +1,4 @@
-package store
+package inspection
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -11,25 +11,25 @@ import (
 // maxUsageEstimateCount bounds the wait of the size checks of purges, which use the same workers.
 const maxUsageEstimateCount = 16
 
-// serveUsage estimates span once target, as its leader, has applied every acknowledged write.
-func (store *Store) serveUsage(target *replica.Replica, span keyspan.Span, respond Responder) {
+// ServeUsage estimates span once target, as its leader, has applied every acknowledged write.
+func (inspector *Inspector) ServeUsage(target *replica.Replica, span keyspan.Span, respond replica.Responder) {
 	target.WaitUntilReadable(&span, 0, func(failure *pb.Error) {
-		if failure == nil && store.usageEstimateCount == maxUsageEstimateCount {
+		if failure == nil && inspector.usageEstimateCount == maxUsageEstimateCount {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d usage estimates in progress",
-				store.options.NodeID, maxUsageEstimateCount)
+				inspector.NodeID, maxUsageEstimateCount)
 		}
 		if failure != nil {
 			respond(&pb.Response{Error: failure})
 			return
 		}
-		store.usageEstimateCount++
+		inspector.usageEstimateCount++
 		machine := target.GetMachine()
 		tree := machine.GetTree()
-		store.options.Executor.Submit(env.TaskInspect, func() {
+		inspector.Executor.Submit(env.TaskInspect, func() {
 			response, err := estimateUsage(tree, span)
-			store.options.Loop.Post(func() {
-				if store.usageEstimateCount--; err != nil {
-					store.ReportStorageError(machine, err)
+			inspector.Loop.Post(func() {
+				if inspector.usageEstimateCount--; err != nil {
+					inspector.OnReadError(machine, err)
 					response = &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "estimate the usage of %s: %v", span, err)}
 				}
 				respond(response)

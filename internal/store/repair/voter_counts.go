@@ -1,4 +1,4 @@
-package store
+package repair
 
 import (
 	"fmt"
@@ -18,15 +18,18 @@ import (
 // Up to format version 5, a shard could gain voters. Copies of its disks from before that are a quorum of their own configuration.
 
 // CheckVoterCounts returns an error if a replica's shard has fewer than replicationFactor voters. Call it before the loop runs.
-func (store *Store) CheckVoterCounts(replicationFactor int) error {
-	for local := range store.listReplicas() {
-		voterCount, err := local.replica.CountCommittedVoters()
+func (manager *Manager) CheckVoterCounts(replicationFactor int) error {
+	for local := range manager.Replicas.ListShards() {
+		if local.Replica == nil {
+			continue
+		}
+		voterCount, err := local.Replica.CountCommittedVoters()
 		if err != nil {
 			return err
 		}
 		if voterCount < replicationFactor {
 			return fmt.Errorf("the voter count of shard %d is %d, below the replication factor %d: the tables and the log are copies from "+
-				"before the cluster grew; empty %s, and start the node again", local.id, voterCount, replicationFactor, store.options.DataDirectory)
+				"before the cluster grew; empty %s, and start the node again", local.ID, voterCount, replicationFactor, manager.DataDirectory)
 		}
 	}
 	return nil
@@ -45,7 +48,7 @@ type storedConfiguration struct {
 }
 
 // ReadVoterCounts returns the number of voters in the last committed configuration of each replica in dataDirectory.
-// It modifies no file. It skips unreadable data, which Open reports or repairs.
+// It modifies no file. It skips unreadable data, which a start reports or repairs.
 func ReadVoterCounts(fileSystem env.FS, dataDirectory string) map[identity.ShardID]int {
 	checkpoints, _ := manifest.ReadFile(fileSystem, filepath.Join(dataDirectory, volume.TableDirectoryName, manifest.FileName))
 	memberships := map[raftlog.GroupKey]*storedMembership{}

@@ -1,4 +1,4 @@
-package store
+package requestsample
 
 import (
 	"fmt"
@@ -11,23 +11,23 @@ import (
 )
 
 // sampleChannels records writes of an index row and a message row, in channelCount channels.
-func sampleChannels(channelCount int) *loadSamples {
-	random, load := rand.New(rand.NewPCG(1, 2)), &loadSamples{}
+func sampleChannels(channelCount int) *Sampler {
+	random, sampler := rand.New(rand.NewPCG(1, 2)), &Sampler{}
 	for sequence := range 10_000 {
 		channel := random.IntN(channelCount)
 		request := &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
 			{Key: fmt.Appendf(nil, "%d/index/%06d", channel, random.IntN(1e6))}, {Key: fmt.Appendf(nil, "%d/message/%06d", channel, sequence)},
 		}}}
-		load.recordRequest(getRoutingKey(request), request)
+		sampler.RecordRequest(request.Write.GetHomeKey(), request)
 	}
-	return load
+	return sampler
 }
 
 func TestLoadSplitKeyIsAChannelBoundaryNearTheMiddle(t *testing.T) {
-	require.Contains(t, []string{"4", "5", "6"}, string(sampleChannels(10).findSplitKey()))
-	require.Equal(t, "1", string(sampleChannels(2).findSplitKey()))
+	require.Contains(t, []string{"4", "5", "6"}, string(sampleChannels(10).FindSplitKey()))
+	require.Equal(t, "1", string(sampleChannels(2).FindSplitKey()))
 }
 
 func TestLoadSplitDoesNotDivideOneChannel(t *testing.T) {
-	require.Nil(t, sampleChannels(1).findSplitKey())
+	require.Nil(t, sampleChannels(1).FindSplitKey())
 }

@@ -1,0 +1,117 @@
+// Package requestsample samples a shard's requests, to find the key at which a split divides its load.
+package requestsample
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+const (
+	// The first sampleCount requests are sampled, and then one in sampleInterval replaces the oldest.
+	sampleInterval = 31
+	sampleCount    = 128
+	// A split by load leaves at least minSideSampleCount samples on each side, and divides at most
+	// maxDividedSampleCount: a divided write needs two-phase commit.
+	minSideSampleCount    = sampleCount / 5
+	maxDividedSampleCount = sampleCount / 16
+	// Among equally good keys, one that leaves this many samples on each side is preferred.
+	evenSideSampleCount = sampleCount * 2 / 5
+	// A shard that gets few requests keeps no samples.
+	unsampledRequestCount = 256
+)
+
+// requestExtent holds the lowest and the highest key that a request names.
+type requestExtent struct {
+	lowest, highest []byte
+	// sequence is the request's position among the shard's.
+	sequence uint64
+}
+
+// Sampler counts a shard's requests and remembers the extents of some.
+type Sampler struct {
+	requestCount uint64
+	extents      []requestExtent
+}
+
+// RecordRequest counts request, whose routing key is key.
+func (sampler *Sampler) RecordRequest(key []byte, request *pb.Request) {
+	var sample *requestExtent
+	switch sampler.requestCount++; {
+	case sampler.requestCount <= unsampledRequestCount:
+		return
+	case len(sampler.extents) < sampleCount:
+		sampler.extents = append(sampler.extents, requestExtent{})
+		sample = &sampler.extents[len(sampler.extents)-1]
+	case sampler.requestCount%sampleInterval == 0:
+		sample = &sampler.extents[sampler.requestCount/sampleInterval%sampleCount]
+	default:
+		return
+	}
+	sample.sequence = sampler.requestCount
+	highest := key
+	for _, mutation := range request.Write.GetMutations() {
+		if bytes.Compare(mutation.Key, highest) > 0 {
+			highest = mutation.Key
+		}
+	}
+	if end := request.Scan.GetSpan().GetEnd(); len(end) > 0 {
+		highest = end
+	}
+	sample.lowest, sample.highest = append(sample.lowest[:0], key...), append(sample.highest[:0], highest...)
+}
+
+// FindSplitKey returns a key that divides the recent requests, or nil if there is none or too few were sampled.
+// It considers the shortest separator before each sample. It prefers an even split, and
+// then a short key, which is normally the boundary of a tenant or channel.
+func (sampler *Sampler) FindSplitKey() (best []byte) {
+	if len(sampler.extents) < sampleCount {
+		return nil
+	}
+	extents := slices.SortedFunc(slices.Values(sampler.extents), func(left, right requestExtent) int { return bytes.Compare(left.lowest, right.lowest) })
+	var bestSideCount int
+	for index := minSideSampleCount; index <= len(extents)-minSideSampleCount; index++ {
+		key := findSeparator(extents[index-1].lowest, extents[index].lowest)
+		sideCount := min(index, len(extents)-index, evenSideSampleCount)
+		if key != nil && !sampler.DividesRequests(key) && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
+			best, bestSideCount = key, sideCount
+		}
+	}
+	// Ascending keys divide evenly in hindsight, but the latest requests, like all future ones, are on one side.
+	slices.SortFunc(extents, func(left, right requestExtent) int { return cmp.Compare(right.sequence, left.sequence) })
+	isBelow := func(extent requestExtent) bool { return bytes.Compare(extent.lowest, best) < 0 }
+	isOnOtherSide := func(extent requestExtent) bool { return isBelow(extent) != isBelow(extents[0]) }
+	if !slices.ContainsFunc(extents[:minSideSampleCount], isOnOtherSide) {
+		return nil
+	}
+	return best
+}
+
+// DividesRequests reports whether a split at key would make many recent requests cross shards.
+func (sampler *Sampler) DividesRequests(key []byte) bool {
+	dividedCount := 0
+	for _, extent := range sampler.extents {
+		if bytes.Compare(extent.lowest, key) < 0 && bytes.Compare(extent.highest, key) >= 0 {
+			dividedCount++
+		}
+	}
+	return dividedCount*sampleCount > maxDividedSampleCount*len(sampler.extents)
+}
+
+// findSeparator returns the shortest prefix of upper that is above lower, or nil if they are equal.
+func findSeparator(lower, upper []byte) []byte {
+	for index := range upper {
+		if index == len(lower) || lower[index] != upper[index] {
+			return upper[:index+1]
+		}
+	}
+	return nil
+}
+
+// GetRequestCount returns the number of recorded requests.
+func (sampler *Sampler) GetRequestCount() uint64 { return sampler.requestCount }
+
+// ClearSamples keeps only the count, as after a split.
+func (sampler *Sampler) ClearSamples() { sampler.extents = nil }

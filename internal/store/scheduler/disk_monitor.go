@@ -1,0 +1,107 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
+	"github.com/wilvane/tidemark/internal/store/volume"
+)
+
+// DiskMonitor frees and measures the space of the node's volumes, and reports their health.
+type DiskMonitor struct {
+	*diskspace.Tracker
+	scheduler     *Scheduler
+	volumes       *volume.FS
+	dataDirectory string
+	onFailure     func(error)
+	isReclaiming  bool
+}
+
+// NewDiskMonitor returns a monitor that updates scheduler.Disk. onFailure reports an error after which the node must stop.
+func NewDiskMonitor(scheduler *Scheduler, volumes *volume.FS, dataDirectory string, onFailure func(error)) *DiskMonitor {
+	return &DiskMonitor{Tracker: scheduler.Disk, scheduler: scheduler, volumes: volumes, dataDirectory: dataDirectory, onFailure: onFailure}
+}
+
+// MeasureDisk returns the usage of the node's volume that is closest to its reserve; the tables and the
+// log may be linked to volumes of their own. It blocks on I/O, and is safe for concurrent use.
+func (monitor *DiskMonitor) MeasureDisk() (env.DiskUsage, error) {
+	var usages []env.DiskUsage
+	for _, name := range []string{".", volume.TableDirectoryName, volume.LogDirectoryName} {
+		usage, err := monitor.volumes.GetDiskUsage(filepath.Join(monitor.dataDirectory, name))
+		if err != nil {
+			return env.DiskUsage{}, err
+		}
+		usages = append(usages, usage)
+	}
+	return monitor.SelectFullestVolume(usages), nil
+}
+
+// ReclaimFiles unlinks obsolete files and measures the free space.
+func (monitor *DiskMonitor) ReclaimFiles() {
+	if monitor.isReclaiming {
+		return
+	}
+	monitor.isReclaiming = true
+	target := monitor.scheduler.Erasure.GetTarget(monitor.scheduler.Clock.GetPhysicalTime())
+	if monitor.scheduler.Replicas.GetShardCount() == 0 {
+		target = hlc.MaxTimestamp
+	}
+	monitor.scheduler.engine.LimitSpares(monitor.scheduler.GetSpareBytes(), target)
+	var usage env.DiskUsage
+	env.RunTask(monitor.scheduler.Executor, monitor.scheduler.Loop, env.TaskFlush, func() (err error) {
+		if err = monitor.scheduler.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
+			usage, err = monitor.MeasureDisk()
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			monitor.onFailure(fmt.Errorf("reclaim disk space: %w", err))
+			return
+		}
+		monitor.isReclaiming = false
+		monitor.RecordDiskUsage(usage)
+	})
+}
+
+// RecordDiskUsage makes the replicas refuse what usage leaves no space for.
+func (monitor *DiskMonitor) RecordDiskUsage(usage env.DiskUsage) {
+	wasFull := monitor.IsFull()
+	diskState := monitor.RecordUsage(usage, diskspace.WriteBuffers{
+		Bytes: monitor.scheduler.engine.GetBufferBytes(), BudgetBytes: monitor.scheduler.GetBufferBudget(),
+		GetFlushedBytes: func() int64 { return monitor.scheduler.engine.GetStats().FlushedBytes },
+	})
+	if diskState.RefusesPuts && !wasFull {
+		monitor.scheduler.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
+	}
+	refusedWrites := monitor.scheduler.host.RefusesWrites()
+	if monitor.scheduler.host.SetDiskState(diskState); diskState.RefusesWrites && !refusedWrites {
+		// The leader of an idle shard learns the state from the response to its heartbeat, before it logs a write that cannot commit.
+		for local := range monitor.scheduler.Replicas.ListRunningShards() {
+			local.Replica.QueryLeader()
+		}
+	}
+}
+
+// GetDiskFault returns why no quorum can rely on this node's disks, or nothing. Unlike a
+// liveness.Restriction it does not depend on the peers, whose disks may have the same fault.
+func (monitor *DiskMonitor) GetDiskFault() string {
+	switch {
+	case monitor.scheduler.host.RefusesWrites():
+		return "disk full"
+	case monitor.volumes.IsStalled(monitor.scheduler.log.GetSyncDelay(), monitor.scheduler.GetPauseDuration(), monitor.IsFull()):
+		return "disk stalled"
+	}
+	return ""
+}
+
+// GetSyncDelay returns the age of the log write in progress, plus the time for those that wait. The tables may
+// be on another volume, so their delay counts too.
+func (monitor *DiskMonitor) GetSyncDelay() time.Duration {
+	return max(monitor.scheduler.log.EstimateBacklogDelay(), monitor.volumes.GetTableDelay())
+}
