@@ -43,7 +43,7 @@ func startClusterWithLargeTable(t *testing.T) *testCluster {
 func (cluster *testCluster) scrubUntilCorrupt(node *testNode) {
 	cluster.waitUntil("the detection", time.Minute, func() bool {
 		node.store.Scrubber.SetPeriod(node.store.Scrubber.Period)
-		return len(node.store.Repair.ListCorruptShards()) > 0 && !node.store.shardsByID[testShardID].isBusy
+		return len(node.store.Repair.ListCorruptShards()) > 0 && node.store.shardsByID[testShardID].state != shardBusy
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // its children, so a split in the log may be one of their last copies. The replica then stays until that split is applied
 // or disproved, and the directory's reporter repeats the removal. latest is a later descriptor of the shard, or nil.
 func (store *Store) removeDepartedShard(local *localShard, latest *pb.ShardDescriptor) {
-	if local.replica == nil {
+	if !local.isRunning() {
 		store.removeShard(local)
 		return
 	}

@@ -34,9 +34,8 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 		return nil, err
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
-	local.replica, local.corruption, local.stoppedDescriptor, local.keptLog = opened, nil, nil, nil
+	local.state, local.replica, local.corruption = shardRunning, opened, corruptionState{}
 	local.schedule.RequestCompaction()
-	local.mayDiscardTables = false
 	return local, nil
 }
 
@@ -80,10 +79,10 @@ func (store *Store) isChildCoveredByLoss(child *localShard) bool {
 }
 
 // stopReplica closes the shard's replica, if it has one, and then calls done. The shard stays
-// busy until the caller clears the flag.
+// busy until the caller calls finishBusyState.
 func (store *Store) stopReplica(local *localShard, done func()) {
 	stopped := local.replica
-	local.replica, local.isBusy = nil, true
+	local.state, local.replica = shardBusy, nil
 	if stopped == nil {
 		done()
 		return
@@ -98,7 +97,7 @@ func (store *Store) stopReplica(local *localShard, done func()) {
 // no snapshot creates it again: with their erased peers back, the replicas that missed a move could
 // elect a second leader. The log records go last, so that a crash cannot make a voter forget them.
 func (store *Store) removeShard(local *localShard) {
-	if local.isBusy {
+	if local.state == shardBusy {
 		return
 	}
 	store.options.Logger.Debug("removing replica", "shard", local.id)
@@ -137,7 +136,8 @@ func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 // isRemoved reports whether a replica of this node is known to have left its shard. The manifest's record
 // alone is not enough: a rebuilt or restored manifest lacks it, and catching up does not bring it back.
 func (store *Store) isRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
-	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && repair.ProvesRemoval(store.getRecordedDescriptor(shardID), id)
+	return store.engine.IsRemoved(shardID, id) ||
+		store.getRecordedDescriptor != nil && repair.ProvesRemoval(store.getRecordedDescriptor(shardID), id)
 }
 
 // handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
@@ -163,19 +163,22 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 // stopUntilSnapshot stops a corrupt replica. Its log is kept, because it may hold the last copy of a write.
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
-	local.corruption, local.stoppedDescriptor, local.peers = cause, failed.GetState().Descriptor, failed.GetState().Descriptor.Replicas
-	local.keptLog = &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState()}
-	store.stopReplica(local, func() { store.Repair.RecordShardLoss(local.id, func() { local.isBusy = false }) })
+	descriptor := failed.GetState().Descriptor
+	local.corruption = corruptionState{
+		cause: cause, descriptor: descriptor, peers: descriptor.Replicas,
+		keptLog: &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState()},
+	}
+	store.stopReplica(local, func() { store.Repair.RecordShardLoss(local.id, local.finishBusyState) })
 }
 
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle
 // shard would not notice.
 func (store *Store) requestRepairs() {
 	for local := range store.listShards() {
-		if local.corruption == nil || local.isBusy || store.Snapshots.FindTransfer(local.id) != nil {
+		if local.state != shardCorrupt || store.Snapshots.FindTransfer(local.id) != nil {
 			continue
 		}
-		for _, peer := range local.peers {
+		for _, peer := range local.corruption.peers {
 			if peer.GetReplicaID() != local.replicaID {
 				store.host.SendMessage(&replica.Message{Kind: replica.KindMissing, Shard: local.id, From: local.replicaID, To: peer.GetReplicaID()})
 			}
@@ -198,10 +201,10 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	local := store.shardsByID[message.Shard]
 	switch {
 	case local == nil:
-	case local.replica != nil && local.replicaID == message.To:
+	case local.isRunning() && local.replicaID == message.To:
 		local.replica.HandleMessage(message)
 		return
-	case local.isBusy:
+	case local.state == shardBusy:
 		return
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeDepartedShard(local, nil)

@@ -40,6 +40,6 @@ func (store *Store) ObserveMembership(committed *pb.ShardDescriptor) {
 // LacksReplica reports whether the shard has no running replica, although the replica id is not known to be removed.
 func (store *Store) LacksReplica(shardID identity.ShardID, id identity.ReplicaID) bool {
 	local := store.shardsByID[shardID]
-	isRunning := local != nil && local.replica != nil && local.replicaID.GetSequence() >= id.GetSequence()
+	isRunning := local.isRunning() && local.replicaID.GetSequence() >= id.GetSequence()
 	return !isRunning && !store.isRemoved(shardID, id)
 }

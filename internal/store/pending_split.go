@@ -31,7 +31,7 @@ func (store *Store) finishPendingSplit(local *localShard) {
 }
 
 func (store *Store) getChildStatus(key []byte) shard.ChildStatus {
-	if local := store.findShard(key); local != nil && local.replica != nil {
+	if local := store.findShard(key); local.isRunning() {
 		return shard.ChildStatus{Descriptor: local.replica.GetState().Descriptor, CommitIndex: local.replica.GetCommitIndex()}
 	}
 	return shard.ChildStatus{Descriptor: store.options.Routes.Find(key).GetShard()}

@@ -68,7 +68,7 @@ func TestKeptLogsThatAreRewrittenForErasureKeepTheLastCopiesOfAWrite(t *testing.
 	cluster.put("z", "replacement")
 	cluster.world.RunFor(30 * time.Second)
 	for _, node := range holders {
-		require.NotNil(t, node.store.shardsByID[testShardID].keptLog)
+		require.NotNil(t, node.store.shardsByID[testShardID].corruption.keptLog)
 		require.False(t, node.hasBytes(secret))
 		tableDamages["flipped bit"](node, node.findLargestTable())
 		node.cutPower()

@@ -43,8 +43,8 @@ func (set replicaSet) DescribeLogOwner(id identity.ShardID) scheduler.LogOwner {
 	}
 	if local := store.shardsByID[id]; local != nil {
 		owner.HasShard, owner.Replica = true, local.replica
-		if local.keptLog != nil && !local.isBusy {
-			owner.KeptLog, owner.KeptCheckpoint = local.keptLog.Group, local.keptLog.Checkpoint
+		if local.corruption.keptLog != nil && local.state != shardBusy {
+			owner.KeptLog, owner.KeptCheckpoint = local.corruption.keptLog.Group, local.corruption.keptLog.Checkpoint
 		}
 	}
 	return owner
@@ -59,7 +59,7 @@ func (set replicaSet) HandleStorageError(failed *replica.Replica, err error) {
 func (local *localShard) copyForRepair() *repair.Shard {
 	return &repair.Shard{
 		ID: local.id, ReplicaID: local.replicaID, Span: local.span, Replica: local.replica,
-		Corruption: local.corruption, StoppedDescriptor: local.stoppedDescriptor, KeptLog: local.keptLog,
+		Corruption: local.corruption.cause, StoppedDescriptor: local.corruption.descriptor, KeptLog: local.corruption.keptLog,
 	}
 }
 
@@ -89,5 +89,5 @@ func (set replicaSet) ReserveCorruptShard(found lsm.Recovered, cause error) {
 }
 
 func (set replicaSet) SetKeptLog(id identity.ShardID, kept *repair.KeptLog) {
-	set.store.shardsByID[id].keptLog = kept
+	set.store.shardsByID[id].corruption.keptLog = kept
 }

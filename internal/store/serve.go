@@ -113,8 +113,9 @@ func (store *Store) getReplica(id identity.ShardID, local *localShard) (*replica
 	switch {
 	case local == nil:
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica of shard %d", store.options.NodeID, id)
-	case local.replica == nil:
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the replica of shard %d on node %d is being rebuilt or removed", id, store.options.NodeID)
+	case !local.isRunning():
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the replica of shard %d on node %d is being rebuilt or removed", id,
+			store.options.NodeID)
 	}
 	return local.replica, nil
 }
@@ -152,7 +153,8 @@ func (store *Store) ReadState(id identity.ShardID, span *keyspan.Span, done func
 
 // WaitForTimestamp waits until the local replica's state is final for span at readTimestamp. The
 // caller may then read the machine at that timestamp, on the executor.
-func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, readTimestamp hlc.Timestamp, done func(*shard.Machine, *pb.Error)) {
+func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, readTimestamp hlc.Timestamp,
+	done func(*shard.Machine, *pb.Error)) {
 	store.waitUntilReadable(id, &span, "read_timestamp", readTimestamp, done)
 }
 
@@ -190,7 +192,7 @@ func (store *Store) waitUntilReadable(id identity.ShardID, span *keyspan.Span, p
 
 // FindShard returns the data shard whose local replica contains key.
 func (store *Store) FindShard(key []byte) (identity.ShardID, bool) {
-	if local := store.findShard(key); local != nil && local.replica != nil {
+	if local := store.findShard(key); local.isRunning() {
 		return local.id, true
 	}
 	return 0, false
@@ -218,7 +220,8 @@ func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identit
 
 // AddReplica adds a learner on node to a shard that this node leads, and then calls done. The
 // shard's leader completes the move: the learner becomes a voter, and the voter replaces leaves.
-func (store *Store) AddReplica(id identity.ShardID, generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
+func (store *Store) AddReplica(id identity.ShardID, generation uint64, node identity.NodeID, replaces identity.ReplicaID,
+	done func(*pb.Error)) {
 	if target, failure := store.findReplica(id); failure != nil {
 		done(failure)
 	} else {

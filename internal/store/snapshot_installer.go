@@ -29,12 +29,12 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 	store.ObserveDescriptor(incoming.State.Descriptor)
 	incoming.IsFromLeader = incoming.IsFromLeader && !store.findKeptLog(incoming).HasEntryAfterTerm(incoming.SenderTerm)
 	local := store.shardsByID[incoming.Spec.ShardID]
-	if incoming.IsFromLeader && (local == nil || local.replica == nil || local.replica.GetStatus().Term <= incoming.SenderTerm) {
+	if incoming.IsFromLeader && (!local.isRunning() || local.replica.GetStatus().Term <= incoming.SenderTerm) {
 		store.Repair.Loss.RecordSnapshotOffer(incoming.Spec.ShardID)
 	}
 	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
 	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
-	if local != nil && local.replica != nil && local.replicaID == incoming.Spec.ReplicaID &&
+	if local.isRunning() && local.replicaID == incoming.Spec.ReplicaID &&
 		local.replica.GetStatus().CommitIndex >= incoming.State.AppliedIndex {
 		return &storepb.SnapshotReply{IsComplete: true}
 	}
@@ -43,7 +43,7 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 	}
 	// The other replica has yet to apply a split, or to learn of its removal.
 	if other := store.findOverlap(incoming.State.Descriptor); other != nil {
-		if other.replica != nil {
+		if other.isRunning() {
 			other.replica.QueryLeader()
 		}
 		return snapshot.MakeRefusal("the span overlaps the replica of shard %d", other.id)
@@ -65,9 +65,9 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 			return snapshot.MakeRefusal("%v", err)
 		}
 	case local == nil:
-	case local.isBusy || local.replicaID != incoming.Spec.ReplicaID:
+	case local.state == shardBusy || local.replicaID != incoming.Spec.ReplicaID:
 		return snapshot.MakeRefusal("the node holds another replica of the shard")
-	case local.replica != nil && local.replica.CommitPendingSplit(incoming.State):
+	case local.isRunning() && local.replica.CommitPendingSplit(incoming.State):
 		return snapshot.MakeRefusal("the replica first applies a split from its log")
 	}
 	return nil
@@ -77,20 +77,21 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 // while the disk has room, or while no leader shows that the shard does without them.
 func (store snapshotInstaller) discardCorruptTables(id identity.ShardID) {
 	local := store.shardsByID[id]
-	if local == nil || local.corruption == nil || local.isBusy {
+	if local == nil || local.state != shardCorrupt {
 		return
 	}
-	local.isBusy, local.mayDiscardTables = true, true
+	local.state, local.corruption.mayDiscardTables = shardBusy, true
 	var discardableIDs []identity.ShardID
 	for other := range store.listShards() {
-		if other.mayDiscardTables {
+		if other.corruption.mayDiscardTables {
 			discardableIDs = append(discardableIDs, other.id)
 		}
 	}
 	env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() error {
 		return store.engine.DiscardTables(id, discardableIDs)
 	}, func(err error) {
-		if local.isBusy = false; err != nil {
+		local.finishBusyState()
+		if err != nil {
 			store.options.Logger.Error("cannot remove the tables of a corrupt replica", "shard", id, "error", err)
 		}
 	})
@@ -148,7 +149,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 				store.fail(fmt.Errorf("install a snapshot of shard %d: %w", local.id, err))
 				return
 			}
-			local.isBusy = false
+			local.finishBusyState()
 			if installErr != nil {
 				store.log.CancelReservation(makeGroupKey(incoming.Spec))
 				store.restoreShard(local)
@@ -185,9 +186,9 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 // restoreShard undoes an installation that found the disk full. A replica that was stopped for it
 // continues from its own checkpoint and log, as after a restart.
 func (store snapshotInstaller) restoreShard(local *localShard) {
-	if local.replica != nil {
+	if local.isRunning() {
 		store.startReplica(local, local.replica.OpenRejoin(!store.Repair.Loss.IsComplete(local.id)), childCampaignDelay)
-	} else if local.corruption == nil {
+	} else if local.state == shardReserved {
 		store.releaseShard(local)
 	}
 }
@@ -207,7 +208,7 @@ func makeGroupKey(spec lsm.TreeSpec) raftlog.GroupKey {
 // findKeptLog returns the kept log of the replica that snapshot is for, or nil.
 func (store snapshotInstaller) findKeptLog(incoming *snapshot.Incoming) *repair.KeptLog {
 	if local := store.shardsByID[incoming.Spec.ShardID]; local != nil {
-		return local.keptLog
+		return local.corruption.keptLog
 	}
 	if group := store.log.FindKeptGroup(makeGroupKey(incoming.Spec)); group != nil {
 		return &repair.KeptLog{Group: group}
@@ -223,9 +224,9 @@ func (store snapshotInstaller) removeKeptLog(kept *repair.KeptLog, done func()) 
 		store.log.Sync(done)
 		return
 	}
-	local.keptLog, local.isBusy = nil, true
+	local.state, local.corruption.keptLog = shardBusy, nil
 	store.log.Sync(func() {
-		local.isBusy = false
+		local.finishBusyState()
 		done()
 	})
 }

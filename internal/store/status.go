@@ -53,7 +53,7 @@ func (store *Store) ListReplicas() []ReplicaInfo {
 
 // GetPutRefusal returns why a shard that this node leads would refuse a put now, or nothing.
 func (store *Store) GetPutRefusal(id identity.ShardID) string {
-	if local := store.shardsByID[id]; local != nil && local.replica != nil {
+	if local := store.shardsByID[id]; local.isRunning() {
 		return local.replica.GetPutRefusal()
 	}
 	return ""

@@ -31,7 +31,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/store/repair"
-	"github.com/wilvane/tidemark/internal/store/requestsample"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 	"github.com/wilvane/tidemark/internal/store/skippedsplit"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
@@ -126,36 +125,6 @@ type Store struct {
 	nextSweepTime time.Duration
 }
 
-// localShard is a span that this node has reserved for a shard.
-type localShard struct {
-	id        identity.ShardID
-	replicaID identity.ReplicaID
-	span      keyspan.Span
-	// replica is nil while the shard is corrupt, or is being replaced or removed.
-	replica *replica.Replica
-	// corruption is why the shard waits for a snapshot.
-	corruption error
-	// stoppedDescriptor is the last one of a replica that waits for a snapshot. It is nil if its checkpoint is unreadable.
-	stoppedDescriptor *pb.ShardDescriptor
-	// keptLog is nil unless the shard is corrupt.
-	keptLog *repair.KeptLog
-	// mayDiscardTables is set once a leader's snapshot for the corrupt replica has found the disk full.
-	mayDiscardTables bool
-	// peers are the replicas that a corrupt one knew of when it stopped.
-	peers []*pb.ReplicaDescriptor
-	// isBusy is set while tasks close, replace or remove its files.
-	isBusy bool
-	// isFinishingSplit is set while finishPendingSplit waits for its timer or its proposal.
-	isFinishingSplit bool
-
-	load     requestsample.Sampler
-	schedule scheduler.ShardState
-}
-
-func (local *localShard) getTreeSpec() lsm.TreeSpec {
-	return lsm.TreeSpec{ShardID: local.id, ReplicaID: local.replicaID, Span: local.span}
-}
-
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
 func Open(options Options) (*Store, error) {
 	if err := options.getLayout().CheckClusterMarkers(); err != nil {
@@ -186,7 +155,8 @@ func openFiles(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.log, err = store.Repair.OpenLog(raftlog.Options{
-		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop, Executor: options.Executor,
+		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop,
+		Executor:     options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0,
@@ -275,9 +245,9 @@ func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", cause)
 	store.stats.CorruptReplicas++
 	local := store.reserveShard(found.ShardID, found.ReplicaID, found.Span)
-	local.corruption = cause
+	local.state, local.corruption.cause = shardCorrupt, cause
 	if checkpoint, err := shard.ReadCheckpointState(found.Metadata); err == nil {
-		local.stoppedDescriptor = checkpoint.Descriptor
+		local.corruption.descriptor = checkpoint.Descriptor
 	}
 }
 
@@ -311,7 +281,7 @@ func (store *Store) listShards() iter.Seq[*localShard] {
 func (store *Store) listReplicas() iter.Seq[*localShard] {
 	return func(yield func(*localShard) bool) {
 		for local := range store.listShards() {
-			if local.replica != nil && !yield(local) {
+			if local.isRunning() && !yield(local) {
 				return
 			}
 		}
@@ -365,8 +335,8 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 }
 
 func (store *Store) releaseShard(local *localShard) {
-	if local.keptLog != nil {
-		local.keptLog.Remove()
+	if local.corruption.keptLog != nil {
+		local.corruption.keptLog.Remove()
 	}
 	delete(store.shardsByID, local.id)
 	store.sender.RemoveShard(local.id)
@@ -380,7 +350,8 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
 		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.Disk.Policy},
 		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
-		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
+		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit,
+		MaxOpenFiles:    options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
 		PaceFlush: store.Scheduler.PaceFlush, PaceCompaction: store.Scheduler.PaceCompaction,
 	}

@@ -50,10 +50,12 @@ func (inspector *Inspector) ScanVersions(id identity.ShardID, span keyspan.Span,
 }
 
 // HasVersion is Machine.HasVersion. done runs on the loop.
-func (inspector *Inspector) HasVersion(id identity.ShardID, key []byte, commit hlc.Timestamp, writeID tombstone.RequestID, done func(bool, *pb.Error)) {
-	inspectVersions(inspector, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done, func(machine *shard.Machine) (bool, error) {
-		return machine.HasVersion(key, commit, writeID)
-	})
+func (inspector *Inspector) HasVersion(id identity.ShardID, key []byte, commit hlc.Timestamp, writeID tombstone.RequestID,
+	done func(bool, *pb.Error)) {
+	inspectVersions(inspector, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done,
+		func(machine *shard.Machine) (bool, error) {
+			return machine.HasVersion(key, commit, writeID)
+		})
 }
 
 // inspectVersions runs read on a worker, once span is readable at timestamp, unless admit then fails.
@@ -87,7 +89,8 @@ func inspectVersions[Result any](inspector *Inspector, id identity.ShardID, span
 
 // HasChanges reports whether spans have a write above since, at the timestamp of a latest read or at through, whichever is
 // higher. The node must lead the shard. spans are sorted, disjoint and not empty. done runs on the loop.
-func (inspector *Inspector) HasChanges(id identity.ShardID, spans []keyspan.Span, since, through hlc.Timestamp, done func(bool, *pb.Error)) {
+func (inspector *Inspector) HasChanges(id identity.ShardID, spans []keyspan.Span, since, through hlc.Timestamp,
+	done func(bool, *pb.Error)) {
 	hull := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}
 	inspector.Replicas.ReadState(id, &hull, func(state *shard.State, failure *pb.Error) {
 		if failure != nil {

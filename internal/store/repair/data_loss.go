@@ -136,7 +136,8 @@ func (record *LossRecord) takeContents() *storepb.DataLoss {
 	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs), SuspectTableNumbers: slices.Clone(record.suspectTables)}
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
-		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
+		contents.CompleteSpans = append(contents.CompleteSpans,
+			&storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
 	}
 	return contents
 }
@@ -155,7 +156,8 @@ func (manager *Manager) recordOrphanLogs(groups []*raftlog.Group) error {
 	record, isNewLoss := &manager.Loss, false
 	var orphanShardIDs []uint64
 	for _, group := range groups {
-		if id := group.GetKey().ShardID; manager.Replicas.FindShard(id) == nil || manager.Replicas.FindShard(id).ReplicaID < group.GetKey().ReplicaID {
+		if id := group.GetKey().ShardID; manager.Replicas.FindShard(id) == nil ||
+			manager.Replicas.FindShard(id).ReplicaID < group.GetKey().ReplicaID {
 			isNewLoss = isNewLoss || !slices.Contains(record.orphanShardIDs, uint64(id))
 			orphanShardIDs = append(orphanShardIDs, uint64(id))
 		}

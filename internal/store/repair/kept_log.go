@@ -37,7 +37,8 @@ func (kept *KeptLog) CheckSnapshot(incoming *snapshot.Incoming) *storepb.Snapsho
 	if incoming.State.AppliedIndex >= baseIndex || incoming.State.AppliedTerm > baseTerm || isEmptyOrphan {
 		return nil
 	}
-	reply := snapshot.MakeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", incoming.State.AppliedIndex, baseIndex)
+	reply := snapshot.MakeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", incoming.State.AppliedIndex,
+		baseIndex)
 	reply.RequiredIndex = baseIndex
 	if commitIndex >= baseIndex || kept.Checkpoint != nil && kept.Checkpoint.AppliedIndex >= baseIndex {
 		reply.CommittedTerm = baseTerm
@@ -53,7 +54,8 @@ func (kept *KeptLog) IsReplacedBy(incoming *snapshot.Incoming) bool {
 
 // keepUnusableLogs keeps the logs in unusable, and the tables that a stale manifest does not name, unless an operator has
 // accepted their loss. It returns the machines that can start: one whose log has a gap waits for a snapshot instead.
-func (manager *Manager) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.Recovered, machines []*shard.Machine) ([]*shard.Machine, error) {
+func (manager *Manager) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.Recovered,
+	machines []*shard.Machine) ([]*shard.Machine, error) {
 	if isAccepted, err := manager.isLossAccepted(); isAccepted || err != nil {
 		return machines, err
 	}
@@ -102,7 +104,8 @@ func (manager *Manager) removeOrphanLogs() {
 		case group == nil:
 		case local != nil && local.ReplicaID == key.ReplicaID: // A snapshot is being installed.
 			return false
-		case local != nil && (local.ReplicaID > key.ReplicaID || manager.Loss.IsComplete(local.ID)), hasEveryReplica, manager.Replicas.IsRemoved(key.ShardID, key.ReplicaID):
+		case local != nil && (local.ReplicaID > key.ReplicaID || manager.Loss.IsComplete(local.ID)), hasEveryReplica,
+			manager.Replicas.IsRemoved(key.ShardID, key.ReplicaID):
 			group.Remove()
 		default:
 			return false

@@ -107,7 +107,8 @@ func (manager *Manager) describeUnusableLog(key raftlog.GroupKey) error {
 	if local := manager.Replicas.FindShard(key.ShardID); local != nil {
 		return local.Corruption
 	}
-	return fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is truncated or an old copy", key.ShardID)
+	return fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is truncated or an old copy",
+		key.ShardID)
 }
 
 // hasEveryReplica reports whether every shard is known, and this node's replica of each has caught up.
@@ -169,7 +170,8 @@ func (manager *Manager) removeKeptFiles() {
 		removeSegments, finishRemoval = func() error { return nil }, func() {}
 	}
 	manager.isRemovingKeptFiles = true
-	manager.Logger.Warn("removing files that were kept after a loss, because every shard has had a leader since", "has_caught_up", manager.hasEveryReplica())
+	manager.Logger.Warn("removing files that were kept after a loss, because every shard has had a leader since", "has_caught_up",
+		manager.hasEveryReplica())
 	env.RunTask(manager.Executor, manager.Loop, env.TaskFlush, func() error {
 		return errors.Join(manager.engine.RemoveKeptFiles(), removeSegments())
 	}, func(err error) {

@@ -70,7 +70,8 @@ func (sampler *Sampler) FindSplitKey() (best []byte) {
 	if len(sampler.extents) < sampleCount {
 		return nil
 	}
-	extents := slices.SortedFunc(slices.Values(sampler.extents), func(left, right requestExtent) int { return bytes.Compare(left.lowest, right.lowest) })
+	extents := slices.SortedFunc(slices.Values(sampler.extents),
+		func(left, right requestExtent) int { return bytes.Compare(left.lowest, right.lowest) })
 	var bestSideCount int
 	for index := minSideSampleCount; index <= len(extents)-minSideSampleCount; index++ {
 		key := findSeparator(extents[index-1].lowest, extents[index].lowest)

@@ -19,7 +19,8 @@ type clockStepFilters struct {
 // The rest waits until the versions from before the step have left the history.
 func (scheduler *Scheduler) getGCTime() hlc.Timestamp {
 	steps, clock := &scheduler.steps, scheduler.Clock
-	return scheduler.limitGCLag(steps.historySteps.GetTime(clock, scheduler.Erasure.GetHistory()), steps.clockSteps.GetTime(clock, scheduler.getClockStepDelay()))
+	return scheduler.limitGCLag(steps.historySteps.GetTime(clock, scheduler.Erasure.GetHistory()),
+		steps.clockSteps.GetTime(clock, scheduler.getClockStepDelay()))
 }
 
 // getMaxGCLag returns how far the GC threshold may fall behind its schedule without delaying getScheduledTarget.

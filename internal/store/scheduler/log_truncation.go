@@ -108,7 +108,8 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 			rewriteGroup(owner.KeptLog)
 		case isErasureDue && owner.KeptLog != nil:
 			// It is not truncated, because the tables that cover its prefix are corrupt.
-			if kept := owner.KeptLog; kept.GetKey() == pin.Key && kept.GetTerm(owner.KeptCheckpoint.AppliedIndex) == owner.KeptCheckpoint.AppliedTerm {
+			if kept := owner.KeptLog; kept.GetKey() == pin.Key &&
+				kept.GetTerm(owner.KeptCheckpoint.AppliedIndex) == owner.KeptCheckpoint.AppliedTerm {
 				rewriteSmallGroup(kept)
 			}
 		case mayRewrite && !owner.HasShard && scheduler.log.FindKeptGroup(pin.Key) != nil:
@@ -122,7 +123,8 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 			} else if isErasureDue {
 				rewriteSmallGroup(pinning.GetLogGroup())
 			}
-		case logBytes <= scheduler.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && scheduler.Snapshots.IsLogNeeded(pinning):
+		case logBytes <= scheduler.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex &&
+			scheduler.Snapshots.IsLogNeeded(pinning):
 			// The entries after the snapshot would otherwise keep those of other shards for as long as it takes.
 			if group := pinning.GetLogGroup(); isErasureDue && !waitsForFollowers {
 				if group.CommitAndTruncate(scheduler.Snapshots.GetLowestIndex(pinning)); group.GetBaseIndex() < pin.LastIndex {
@@ -131,7 +133,8 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 			}
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
-			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
+			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) &&
+				checkpointIndex < commitIndex {
 				if !pinning.IsCheckpointing() && (isUrgent || scheduler.reserveCheckpointSlot(now)) {
 					pinning.RequestCheckpoint()
 				}

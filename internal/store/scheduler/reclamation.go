@@ -42,7 +42,8 @@ func (scheduler *Scheduler) freesSpace(local Shard, current, next hlc.Timestamp,
 // isEarlyGCDue reports whether a leader should advance its shard to threshold in this sweep, before the next regular step.
 func (scheduler *Scheduler) isEarlyGCDue(local Shard, threshold hlc.Timestamp) bool {
 	isDiskFull := local.Replica.HasFullDisk()
-	return scheduler.isSpaceCheckDue(local, isDiskFull) && scheduler.freesSpace(local, local.Replica.GetState().GCThreshold, threshold, isDiskFull)
+	return scheduler.isSpaceCheckDue(local, isDiskFull) &&
+		scheduler.freesSpace(local, local.Replica.GetState().GCThreshold, threshold, isDiskFull)
 }
 
 // reclaimSpace publishes a replica's GC threshold if that frees space, and has its compactions planned again.

@@ -205,7 +205,8 @@ func (transfer *outgoingSnapshot) closeReader() {
 // readSnapshotChunk reads and sends the next chunk, if the window has room for it.
 func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
 	chunk := transfer.chunk
-	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || transfer.unansweredCount > 0 && !transfer.isPipelined {
+	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || transfer.unansweredCount > 0 &&
+		!transfer.isPipelined {
 		return
 	}
 	transfer.isReading, transfer.chunk = true, nil

@@ -121,7 +121,8 @@ func (limiter *Limiter) AwaitTimestamp(id identity.ShardID, parameter string, ti
 	case !limiter.Clock.HasReference():
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet compared its clock with its peers'", node))
 	case len(limiter.waiters) >= maxTimestampWaiters:
-		done(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is checking %d timestamps that are ahead of its clock", node, maxTimestampWaiters))
+		done(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is checking %d timestamps that are ahead of its clock", node,
+			maxTimestampWaiters))
 	default:
 		limiter.waiters = append(limiter.waiters, timestampWaiter{id == identity.DirectoryShardID, parameter, timestamp, done})
 		limiter.pollTimestamps()

@@ -142,23 +142,24 @@ func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readT
 
 func (verifier *Verifier) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
 	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
-	verifier.Replicas.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
-		if failure != nil {
-			respond(&pb.ReplicaDigest{Error: failure})
-			return
-		}
-		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(verifier.NodeID)
-		verifier.Executor.Submit(env.TaskInspect, func() {
-			defer view.Release()
-			digest, resumeKey, err := verifyPage(machine, view, span, readTimestamp, hasPeers)
-			response := encodeDigest(digest, resumeKey)
-			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
-				response = &pb.ReplicaDigest{Error: failure}
-			} else if err != nil {
-				verifier.Loop.Post(func() { verifier.OnReadError(machine, err) })
-				response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+	verifier.Replicas.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp,
+		func(machine *shard.Machine, failure *pb.Error) {
+			if failure != nil {
+				respond(&pb.ReplicaDigest{Error: failure})
+				return
 			}
-			verifier.Loop.Post(func() { respond(response) })
+			view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(verifier.NodeID)
+			verifier.Executor.Submit(env.TaskInspect, func() {
+				defer view.Release()
+				digest, resumeKey, err := verifyPage(machine, view, span, readTimestamp, hasPeers)
+				response := encodeDigest(digest, resumeKey)
+				if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
+					response = &pb.ReplicaDigest{Error: failure}
+				} else if err != nil {
+					verifier.Loop.Post(func() { verifier.OnReadError(machine, err) })
+					response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+				}
+				verifier.Loop.Post(func() { respond(response) })
+			})
 		})
-	})
 }
