@@ -186,11 +186,23 @@ func TestSamplingKeepsTheHottestTenant(t *testing.T) {
 		})
 		require.Equal(t, 1, check.CheckedTenantCount)
 		if keepsTies {
-			require.Equal(t, checker.KindResurrectedRow, check.Violations[0].Kind)
+			requireViolationKind(t, check, checker.KindResurrectedRow)
 		} else {
 			require.Empty(t, check.Violations)
 		}
 	}
+}
+
+// requireViolationKind also permits violated preconditions, because an edit may reach a wrong row before any read does.
+func requireViolationKind(t *testing.T, check Check, expected checker.ViolationKind) {
+	var kinds []checker.ViolationKind
+	for _, violation := range check.Violations {
+		if violation.Kind != checker.KindPrecondition {
+			kinds = append(kinds, violation.Kind)
+		}
+	}
+	require.NotEmpty(t, kinds, check.Violations)
+	require.Equal(t, expected, kinds[0], check.Violations)
 }
 
 // stallingDatabase blocks the sender in its first write.
