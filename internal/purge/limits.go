@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -31,8 +32,8 @@ var measureMethod = rpc.NewMethod[purgepb.MeasureRequest, purgepb.MeasureRespons
 type shardPart struct {
 	route *pb.Route
 	spans []*pb.Span
-	// appliedIndex is the leader's, from the measurement of the stored bytes.
-	appliedIndex uint64
+	// latestTimestamp is that of the measurement of the stored bytes.
+	latestTimestamp uint64
 }
 
 // limitCheck is one call of CheckLimits.
@@ -40,8 +41,6 @@ type limitCheck struct {
 	service *Service
 	spans   []*pb.Span
 	cutoff  hlc.Timestamp
-	// isRepeated is set once a measurement has found no leader.
-	isRepeated bool
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
@@ -64,8 +63,7 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 	})
 }
 
-// checkParts reads the limits and the stored sizes from the leaders, concurrently. Only the read of the limits waits for an
-// election, so a failed measurement is repeated once, with the routes that this read has found.
+// checkParts reads the limits and the stored sizes concurrently. Only the leaders' routes and limits count.
 func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 	if failure := check.checkShardCount(parts); failure != nil {
 		done(failure)
@@ -83,19 +81,13 @@ func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 		case failure != nil:
 			remainingCount = 0
 			done(failure)
-		case remainingCount > 0:
-		case stored.Error == nil:
+		case remainingCount == 0:
 			check.checkSize(parts, stored.ByteCount, done)
-		case stored.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE && !check.isRepeated:
-			check.isRepeated = true
-			check.checkParts(check.service.divideByShard(check.spans), done)
-		default:
-			done(stored.Error)
 		}
 	}
 	check.service.measureParts(parts, check.cutoff, 0, func(response *purgepb.MeasureResponse) {
 		stored = response
-		finishStep(nil)
+		finishStep(stored.Error)
 	})
 	check.service.confirmLimits(check.spans, finishStep)
 }
@@ -165,7 +157,7 @@ func (service *Service) divideByShard(spans []*pb.Span) (parts []shardPart) {
 	return parts
 }
 
-// measureParts adds up one replica's answer for each part, and raises the part's appliedIndex.
+// measureParts adds up one replica's answer for each part, and raises the part's latestTimestamp.
 func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(*purgepb.MeasureResponse)) {
 	total, remainingCount := new(purgepb.MeasureResponse), len(parts)
 	for index, part := range parts {
@@ -179,10 +171,10 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 			candidates = candidates[1:]
 		}
 		request := &purgepb.MeasureRequest{
-			ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes, MinAppliedIndex: part.appliedIndex,
+			ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes, LatestTimestamp: part.latestTimestamp,
 		}
 		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
-			parts[index].appliedIndex = max(part.appliedIndex, response.AppliedIndex)
+			parts[index].latestTimestamp = max(part.latestTimestamp, response.LatestTimestamp)
 			total.ByteCount += response.ByteCount
 			total.PreparedByteCount += response.PreparedByteCount
 			total.Error = cmp.Or(response.Error, total.Error)
@@ -207,11 +199,26 @@ func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates 
 		switch {
 		case err == nil:
 			done(response)
+		case len(candidates) > 1 && request.LatestTimestamp == 0:
+			service.measureWithoutLeader(request, candidates[1:], done)
 		case len(candidates) > 1:
 			service.measurePart(request, candidates[1:], done)
 		default:
 			done(&purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge on shard %d: %v", request.ShardId, err)})
 		}
+	})
+}
+
+// measureWithoutLeader is measurePart with a latest timestamp from a majority of the voters, which lets a follower answer.
+func (service *Service) measureWithoutLeader(request *purgepb.MeasureRequest, candidates []identity.NodeID, done func(*purgepb.MeasureResponse)) {
+	service.options.Coordinator.FindHighestTimestamp(getHull(request.Spans), func(timestamp hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			done(&purgepb.MeasureResponse{Error: failure})
+			return
+		}
+		next := proto.CloneOf(request)
+		next.LatestTimestamp = uint64(timestamp)
+		service.measurePart(next, candidates, done)
 	})
 }
 
@@ -223,16 +230,13 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split")
 			failure.Routes = []*pb.Route{options.Store.GetRoute(shardID)}
 		}
-		if failure == nil && machine.GetState().AppliedIndex < request.MinAppliedIndex {
-			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not applied entry %d", options.NodeID, request.MinAppliedIndex)
-		}
 		if failure != nil {
 			respond(&purgepb.MeasureResponse{Error: failure})
 			return
 		}
 		if request.LimitBytes == 0 {
 			byteCount := machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)
-			respond(&purgepb.MeasureResponse{ByteCount: byteCount, AppliedIndex: machine.GetState().AppliedIndex})
+			respond(&purgepb.MeasureResponse{ByteCount: byteCount, LatestTimestamp: uint64(machine.GetState().HighestTimestamp)})
 			return
 		}
 		preparedBytes := sumPreparedPuts(machine, request.Spans, cutoff)
@@ -240,18 +244,22 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			respond(&purgepb.MeasureResponse{Error: failure, ByteCount: byteCount, PreparedByteCount: preparedBytes})
 		})
 	}
-	if request.LimitBytes > 0 {
-		options.Store.WaitForTimestamp(shardID, hull, cutoff, measure)
-		return
+	waitForCutoff := func(failure *pb.Error) {
+		switch {
+		case failure != nil:
+			measure(nil, failure)
+		case request.LimitBytes == 0: // The upper bound includes prepared writes, so it does not wait for them.
+			options.Store.WaitForCutoff(shardID, cutoff, measure)
+		default:
+			options.Store.WaitForTimestamp(shardID, hull, cutoff, measure)
+		}
 	}
 	// Reaching the cutoff does not suffice: a later entry can load rows below it.
-	options.Store.ReadState(shardID, nil, func(_ *shard.State, failure *pb.Error) {
-		if failure != nil {
-			measure(nil, failure)
-		} else { // The upper bound includes prepared writes, so it does not wait for them.
-			options.Store.WaitForCutoff(shardID, cutoff, measure)
-		}
-	})
+	if latest := hlc.Timestamp(request.LatestTimestamp); latest != 0 {
+		options.Store.WaitForCutoff(shardID, latest, func(_ *shard.Machine, failure *pb.Error) { waitForCutoff(failure) })
+	} else {
+		options.Store.ReadState(shardID, nil, func(_ *shard.State, failure *pb.Error) { waitForCutoff(failure) })
+	}
 }
 
 // sumPreparedPuts returns the size of the puts in spans, which are sorted and disjoint, that were prepared at or below through.

@@ -133,8 +133,8 @@ type MeasureRequest struct {
 	// If zero, the answer is an upper bound of the shard's size. Otherwise the covered rows are estimated, until
 	// they exceed this size.
 	LimitBytes uint64 `protobuf:"varint,4,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
-	// With limit_bytes: the applied_index of the leader's earlier response. A replica below it refuses.
-	MinAppliedIndex uint64 `protobuf:"varint,5,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
+	// A timestamp at or above the shard's acknowledged loads, which the replica reaches first. Without it, only the leader answers.
+	LatestTimestamp uint64 `protobuf:"fixed64,5,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -197,9 +197,9 @@ func (x *MeasureRequest) GetLimitBytes() uint64 {
 	return 0
 }
 
-func (x *MeasureRequest) GetMinAppliedIndex() uint64 {
+func (x *MeasureRequest) GetLatestTimestamp() uint64 {
 	if x != nil {
-		return x.MinAppliedIndex
+		return x.LatestTimestamp
 	}
 	return 0
 }
@@ -210,10 +210,10 @@ type MeasureResponse struct {
 	ByteCount uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// With an estimate: the size of the unresolved puts in the spans that may commit at or below the cutoff.
 	PreparedByteCount uint64 `protobuf:"varint,3,opt,name=prepared_byte_count,json=preparedByteCount,proto3" json:"prepared_byte_count,omitempty"`
-	// Set without limit_bytes. Only the leader answers then, after a read index.
-	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without limit_bytes: a value for the next request's latest_timestamp.
+	LatestTimestamp uint64 `protobuf:"fixed64,5,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MeasureResponse) Reset() {
@@ -267,9 +267,9 @@ func (x *MeasureResponse) GetPreparedByteCount() uint64 {
 	return 0
 }
 
-func (x *MeasureResponse) GetAppliedIndex() uint64 {
+func (x *MeasureResponse) GetLatestTimestamp() uint64 {
 	if x != nil {
-		return x.AppliedIndex
+		return x.LatestTimestamp
 	}
 	return 0
 }
@@ -286,20 +286,20 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12\x15\n" +
 	"\x06run_id\x18\x06 \x01(\x06R\x05runId\x12\x17\n" +
 	"\arun_ids\x18\a \x03(\x06R\x06runIds\x12\"\n" +
-	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunIdJ\x04\b\x05\x10\x06\"\xb9\x01\n" +
+	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunIdJ\x04\b\x05\x10\x06\"\xb8\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12\x1f\n" +
 	"\vlimit_bytes\x18\x04 \x01(\x04R\n" +
-	"limitBytes\x12*\n" +
-	"\x11min_applied_index\x18\x05 \x01(\x04R\x0fminAppliedIndex\"\xb5\x01\n" +
+	"limitBytes\x12)\n" +
+	"\x10latest_timestamp\x18\x05 \x01(\x06R\x0flatestTimestamp\"\xbb\x01\n" +
 	"\x0fMeasureResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12.\n" +
-	"\x13prepared_byte_count\x18\x03 \x01(\x04R\x11preparedByteCount\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndexJ\x04\b\x04\x10\x05B4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
+	"\x13prepared_byte_count\x18\x03 \x01(\x04R\x11preparedByteCount\x12)\n" +
+	"\x10latest_timestamp\x18\x05 \x01(\x06R\x0flatestTimestampJ\x04\b\x04\x10\x05B4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
 
 var (
 	file_internal_purge_purgepb_purge_proto_rawDescOnce sync.Once
