@@ -26,5 +26,5 @@ error names `--allow-large`. If fewer than 16 pages ran in that time, the worker
 **Loaded rows.** Any replica that had reached the cutoff could measure, which loads made wrong: they add rows below an old cutoff. A model tester paused a
 leader, imported 30 MB, and sent the purge to the resumed node. It passed a limit of 10 MiB in one of three runs. The leader now measures the stored bytes after a read index,
 and a replica estimates only once it has reached that leader's timestamp. Leaving the estimate to the leader alone failed the test of an unresolved cross-shard write.
-Requiring the leader for the stored bytes failed every purge through a node that was cut off from it, so a majority's highest timestamp then takes its place.
+Requiring the leader for the stored bytes failed every purge through a node that was cut off from it, so the leader's timestamp is then fetched through a relay. A majority's highest timestamp, tried first, can be uncommitted, and was refused as in the future.
 The test is `TestSizeCheckCountsALoadThatAFormerLeaderHasMissed`.

@@ -209,9 +209,10 @@ func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates 
 	})
 }
 
-// measureWithoutLeader is measurePart with a latest timestamp from a majority of the voters, which lets a follower answer.
+// measureWithoutLeader is measurePart with the leader's latest timestamp, which lets a follower answer.
+// The coordinator relays its query around a cut link. No put is prepared at timestamp zero, so it waits for none.
 func (service *Service) measureWithoutLeader(request *purgepb.MeasureRequest, candidates []identity.NodeID, done func(*purgepb.MeasureResponse)) {
-	service.options.Coordinator.FindHighestTimestamp(getHull(request.Spans), func(timestamp hlc.Timestamp, failure *pb.Error) {
+	service.options.Coordinator.WaitForPreparedPuts(request.Spans, 0, func(timestamp hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			done(&purgepb.MeasureResponse{Error: failure})
 			return
