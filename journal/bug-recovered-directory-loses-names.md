@@ -19,9 +19,6 @@ receipt retention would narrow the first case, and needs a second store of names
 
 **Tests:** `TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory`, and the expected failure `TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped`.
 
-**An `undone` mark can be lost too,** while a shard keeps the rows that the undo has loaded. The receipt stays `committed` until `recover finish`, and then says `erased`
-unless the undo was repeated. The expected failure is `TestUndonePurgeIsNotErasedAfterARecoveryOfTheDirectory`. A fix needs each shard to keep the IDs of its undos, which is not built.
-
 **Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
 One more field between nodes; stored data keeps its format.
 
@@ -32,3 +29,21 @@ under any hold that row outlived the rerun's receipt, because partial expiry did
 keeps a lost name from taking a default cutoff for other spans. What is left needs an operator who finishes the recovery although such a purge will be rerun.
 `TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal. A lost name still accepts a purge of other spans,
 with an explicit cutoff or after `recover finish`, because its fingerprint is lost too.
+
+## A lost undone mark
+
+This part is fixed. A recovery could give up the directory's `undone` mark while a shard kept the rows that the undo had loaded. After `recover finish` the receipt said `erased`.
+
+**Fix:** A `load` command names the exempt purges that overlap its rows, and the shard keeps those IDs in its metadata, so snapshots and splits carry them. A report adds the IDs of
+unapplied entries, and the plan stores the union. In the successor a listed purge is undone: in its receipt, for a load that exempts it, and for the undo of an earlier purge.
+
+| Option | Verdict |
+|---|---|
+| Write the lost marks to the successor's directory | Rejected by argument. Readers would have to wait for that write, and the next recovery can lose it. Every node has the plans before it serves. |
+| Keep every ID on the shard | Rejected by argument. Each checkpoint and report would grow without a bound. |
+| Refuse an undo at the bound, or evict silently | Rejected by argument. The first blocks undos for ever, and the second keeps the wrong answer. |
+| Keep the highest 256 IDs, and let a full list imply all lower ones | Chosen. At most 7 KiB for each replica. |
+
+**Cost:** If a shard's list is full at a recovery, its older purges are reported as `undone` even if they were erased. That errs on the safe side, and lets no load exempt them.
+
+**Tests:** `TestUndonePurgeIsNotErasedAfterARecoveryOfTheDirectory`, `TestUndonePurgeIsNotErasedAfterItsShardHasEvictedItsID` and, on real processes, `TestPurgeStaysUndoneAfterARecoveryLosesItsMark`.

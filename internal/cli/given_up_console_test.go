@@ -56,15 +56,35 @@ func fetchErasureReport(t require.TestingT, node *local.Node) (report erasureRep
 	return report
 }
 
-func TestConsoleAndMetricShowAGivenUpPurgeUntilItsRepetitionIsErased(t *testing.T) {
-	t.Parallel()
+// startClusterWithSeparateDirectory has the directory on nodes 1 to 3, and the only data shard on nodes 4 to 6.
+func startClusterWithSeparateDirectory(t *testing.T) (commandRunner, *local.Cluster) {
 	cluster := localtest.StartCluster(t, local.Options{
 		NodeCount: 6, ReplicationFactor: 3, Settings: []string{"--history=1s", "--erasure-deadline=5s", "--disable-balancing=true"},
 	})
-	runner, observer := newCommandRunner(t, cluster), cluster.Nodes[0]
-	for founderID := 1; founderID <= 3; founderID++ { // The directory stays on the founders, and keeps the receipt.
+	runner := newCommandRunner(t, cluster)
+	for founderID := 1; founderID <= 3; founderID++ {
 		runner.requireExit(exitSuccess, "shard", "move", "2", "--from", fmt.Sprint(founderID), "--to", fmt.Sprint(founderID+3), "--timeout", "2m")
 	}
+	return runner, cluster
+}
+
+func killAndRemoveData(t *testing.T, nodes ...*local.Node) {
+	for _, node := range nodes {
+		require.NoError(t, node.Kill())
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*", "*")) // A checkpoint can have the log's entries too.
+		require.NoError(t, err)
+		for _, path := range paths {
+			if !strings.HasPrefix(filepath.Base(path), "OWNER-") {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+	}
+}
+
+func TestConsoleAndMetricShowAGivenUpPurgeUntilItsRepetitionIsErased(t *testing.T) {
+	t.Parallel()
+	runner, cluster := startClusterWithSeparateDirectory(t)
+	observer := cluster.Nodes[0]
 	type purgeResult struct {
 		ID              string `json:"purge_id"`
 		CommitTimestamp int64  `json:"commit_timestamp,string"`
@@ -80,16 +100,7 @@ func TestConsoleAndMetricShowAGivenUpPurgeUntilItsRepetitionIsErased(t *testing.
 	require.NoError(t, cluster.Nodes[3].Stop(t.Context()))
 	givenUp := purgePrefix("row/")
 	runner.waitForOutput("purge list", givenUp.ID)
-	for _, node := range cluster.Nodes[4:] {
-		require.NoError(t, node.Kill())
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*", "*")) // A checkpoint can have the purge too.
-		require.NoError(t, err)
-		for _, path := range paths {
-			if !strings.HasPrefix(filepath.Base(path), "OWNER-") {
-				require.NoError(t, os.Remove(path))
-			}
-		}
-	}
+	killAndRemoveData(t, cluster.Nodes[4:]...)
 	startProcesses(t, cluster, cluster.Nodes[3:]...)
 	runner.waitForOutput("status", "tidemark recover")
 	runRecovery(runner)

@@ -134,6 +134,7 @@ func (attempt *attempt) logRows() {
 	load, response, failure := filter.filterRows(attempt.histories)
 	switch {
 	case len(load.GetRows()) > 0:
+		load.UndonePurgeIds = attempt.listUndoneIDs(load.Rows)
 		options.Replicas.ProposeLoad(attempt.shardID, load, func(result shard.Result) {
 			attempt.continueWith(result.Error, func() { attempt.finishRows(response, result) })
 		})
@@ -145,6 +146,17 @@ func (attempt *attempt) logRows() {
 	default:
 		attempt.done(response, failure)
 	}
+}
+
+// listUndoneIDs returns the IDs of the exempt purges that overlap the hull of rows, which are sorted and not empty.
+func (attempt *attempt) listUndoneIDs(rows []*pb.Row) (purgeIDs []string) {
+	hull := shard.GetKeyHull([][]byte{rows[0].Key, rows[len(rows)-1].Key})
+	for _, receipt := range attempt.undonePurges {
+		if undone := receipt.ToPurge(); undone.OverlapsSpan(hull) {
+			purgeIDs = append(purgeIDs, undone.Id)
+		}
+	}
+	return purgeIDs
 }
 
 // finishRows completes response, in which each logged row is LOADED, with another attempt for those that the shard has not stored.

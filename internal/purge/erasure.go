@@ -92,7 +92,8 @@ func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	purge.ErasureDeadline = cmp.Or(purge.ErasureDeadline, uint64(commit.Add(progress.defaultDeadline)))
-	if purge.State == pb.PurgeState_PURGE_STATE_UNDONE {
+	if purge.State == pb.PurgeState_PURGE_STATE_UNDONE || progress.recoveries.IsPurgeUndone(purge.Id) {
+		purge.State = pb.PurgeState_PURGE_STATE_UNDONE
 		return
 	}
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
@@ -103,6 +104,10 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
 			"a recovery of shard %d may have given the purge up, so its rows may be readable; repeat it", shard.Id)
+		return
+	}
+	if progress.recoveries.MayOmitUndo(purge) {
+		purge.State = pb.PurgeState_PURGE_STATE_UNDONE
 		return
 	}
 	wasErased := coversPurge(progress.cluster, purge)

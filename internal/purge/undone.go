@@ -43,8 +43,20 @@ func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string
 			return
 		}
 		marks := makeSpanAfter(undonePrefix, hlc.Timestamp(purge.CommitTimestamp-1))
-		service.listUndoneIDs(getHull(mergeSpans(purge.ListCoveredSpans())), nil, pb.NewSpan(marks), nil, done)
+		service.listUndoneIDs(getHull(mergeSpans(purge.ListCoveredSpans())), service.listRecoveredMarks(marks), pb.NewSpan(marks), nil, done)
 	})
+}
+
+// listRecoveredMarks returns the marks in span that the plans of recoveries imply. The directory may store them too.
+func (service *Service) listRecoveredMarks(span keyspan.Span) (marks []*pb.Row) {
+	for _, plan := range service.options.Directory.GetRecoveries() {
+		for _, purgeID := range plan.UndonePurgeIds {
+			if key := []byte(undonePrefix + purgeID); span.ContainsKey(key) {
+				marks = append(marks, &pb.Row{Key: key})
+			}
+		}
+	}
+	return marks
 }
 
 // listUndoneIDs appends to undoneIDs the purges of marks, and of the marks in unread, that overlap hull.
@@ -73,7 +85,7 @@ func (service *Service) listUndoneIDs(hull keyspan.Span, marks []*pb.Row, unread
 			proceed(failure)
 		})
 	default:
-		done(undoneIDs, nil)
+		done(slices.Compact(slices.Sorted(slices.Values(undoneIDs))), nil)
 	}
 }
 
@@ -107,6 +119,10 @@ func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeI
 func (service *Service) readUndoneReceipt(purgeID string, done func(*shardpb.Receipt, *pb.Error)) {
 	if _, isValid := shardpb.ParsePurgeID(purgeID); !isValid {
 		done(nil, nil)
+		return
+	}
+	if service.options.Directory.GetRecoveries().IsPurgeUndone(purgeID) {
+		service.FindReceipt(purgeID, done)
 		return
 	}
 	service.getRows([][]byte{[]byte(undonePrefix + purgeID)}, func(marks []*pb.Row, failure *pb.Error) {

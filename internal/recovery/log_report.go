@@ -58,12 +58,13 @@ type purgeTracker struct {
 	// finished has the writes with a Finish, which follows the resolution of all their parts.
 	prepared, pending, finished map[string]bool
 	uncommitted                 []string
+	undoneIDs                   shard.UndonePurgeIDs
 }
 
 func newPurgeTracker(state *shard.State) *purgeTracker {
 	tracker := &purgeTracker{
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
-		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{},
+		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -126,6 +127,8 @@ func (tracker *purgeTracker) observeCommand(command *shardpb.Command) {
 		}
 	case *shardpb.Command_Finish:
 		tracker.finished[getIDSuffix(kind.Finish.GetId())] = true
+	case *shardpb.Command_Load:
+		tracker.undoneIDs = tracker.undoneIDs.AddIDs(kind.Load.GetUndonePurgeIds())
 	case *shardpb.Command_Split:
 		if keys := kind.Split.Keys; len(keys) > 0 && tracker.span.ContainsKey(keys[0]) {
 			tracker.span.End = keys[0]
@@ -145,5 +148,6 @@ func (tracker *purgeTracker) getContents() *recoverypb.Contents {
 	return &recoverypb.Contents{
 		HighestTimestamp: tracker.highestTimestamp, PreparedPurges: listUnfinished(tracker.prepared), PendingPurges: listUnfinished(tracker.pending),
 		CommittedTimestamp: tracker.committedTimestamp, UncommittedPurges: slices.Clone(tracker.uncommitted),
+		UndonePurgeIds: tracker.undoneIDs,
 	}
 }

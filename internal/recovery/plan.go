@@ -75,6 +75,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 		known = append(known, source.plan.Shard)
 	}
 	recordKeptPurges(sources)
+	recordUndonePurges(plan, sources)
 	for _, plansDirectory := range []bool{true, false} {
 		if err := planKeySpace(plan, plansDirectory, sources, known); err != nil {
 			return nil, err
@@ -194,7 +195,7 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 	for _, child := range projected.children {
 		shards = append(shards, &recoverypb.ShardPlan{
 			Shard: child.Shard, UsableEntry: initialEntry, LastEntry: initialEntry,
-			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges,
+			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges, UndoneEvictionBound: parent.UndoneEvictionBound,
 		})
 	}
 	return shards

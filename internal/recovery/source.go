@@ -196,6 +196,7 @@ func extendContents(usable, extension *recoverypb.Contents) *recoverypb.Contents
 		CommittedTimestamp: max(usable.CommittedTimestamp, extension.CommittedTimestamp), PendingPurges: extension.PendingPurges,
 		UncommittedPurges: slices.Concat(usable.UncommittedPurges, extension.UncommittedPurges),
 		PreparedPurges:    slices.Concat(usable.PreparedPurges, extension.PreparedPurges),
+		UndonePurgeIds:    shard.UndonePurgeIDs(usable.UndonePurgeIds).AddIDs(extension.UndonePurgeIds),
 	}
 }
 

@@ -19,6 +19,7 @@ func (machine *Machine) applyLoad(load *shardpb.Load, timestamp hlc.Timestamp, r
 	if filterTimestamp < state.GetReadThreshold() {
 		return nil
 	}
+	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(load.UndonePurgeIds)
 	machine.insertTombstones()
 	view := machine.tree.AcquireView()
 	if view == nil {

@@ -218,7 +218,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
-		RequestPolicy:   metadata.RequestPolicy,
+		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
 	}
 	return state.indexRecords()
 }
@@ -234,7 +234,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
-		RequestPolicy: state.RequestPolicy,
+		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

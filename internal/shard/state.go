@@ -33,6 +33,8 @@ type State struct {
 	DeleteThreshold hlc.Timestamp
 	// No point delete, and no range delete, of the shard's keys has committed below these timestamps.
 	FirstPointDelete, FirstRangeDelete hlc.Timestamp
+	// UndonePurgeIDs name the purges whose rows a load may have restored. Split-off shards inherit them.
+	UndonePurgeIDs UndonePurgeIDs
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
 	// RequestPolicy is nil until a change of the roles or of the purge limits has logged one.

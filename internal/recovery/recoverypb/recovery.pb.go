@@ -533,7 +533,7 @@ func (x *Change) GetContents() *Contents {
 	return nil
 }
 
-// Contents says which purges a log has. A purge is named by the part of its ID after the hyphen.
+// Contents says which purges a log has. Except in undone_purge_ids, a purge is named by the part of its ID after the hyphen.
 type Contents struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	HighestTimestamp uint64                 `protobuf:"fixed64,1,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
@@ -545,8 +545,10 @@ type Contents struct {
 	CommittedTimestamp uint64 `protobuf:"fixed64,4,opt,name=committed_timestamp,json=committedTimestamp,proto3" json:"committed_timestamp,omitempty"`
 	// The purges that those others apply.
 	UncommittedPurges []string `protobuf:"bytes,5,rep,name=uncommitted_purges,json=uncommittedPurges,proto3" json:"uncommitted_purges,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in the shard's Metadata, with those of the unapplied loads.
+	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Contents) Reset() {
@@ -614,6 +616,13 @@ func (x *Contents) GetUncommittedPurges() []string {
 	return nil
 }
 
+func (x *Contents) GetUndonePurgeIds() []string {
+	if x != nil {
+		return x.UndonePurgeIds
+	}
+	return nil
+}
+
 // Plan founds a successor from the frozen disks of its members.
 type Plan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,6 +637,8 @@ type Plan struct {
 	NextShardId uint64 `protobuf:"varint,6,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	// At or above every inherited timestamp, and below every commit of the successor.
 	StartTimestamp uint64 `protobuf:"fixed64,7,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// Those of the selected logs, in ascending order. These purges are undone even if the directory has lost their marks.
+	UndonePurgeIds []string `protobuf:"bytes,8,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -709,6 +720,13 @@ func (x *Plan) GetStartTimestamp() uint64 {
 		return x.StartTimestamp
 	}
 	return 0
+}
+
+func (x *Plan) GetUndonePurgeIds() []string {
+	if x != nil {
+		return x.UndonePurgeIds
+	}
+	return nil
 }
 
 type Member struct {
@@ -798,8 +816,10 @@ type ShardPlan struct {
 	KeptThrough      uint64   `protobuf:"fixed64,7,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
 	UnresolvedPurges []string `protobuf:"bytes,8,rep,name=unresolved_purges,json=unresolvedPurges,proto3" json:"unresolved_purges,omitempty"`
 	KeptPurges       []string `protobuf:"bytes,9,rep,name=kept_purges,json=keptPurges,proto3" json:"kept_purges,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The plan's undone_purge_ids may lack undone purges of this shard that committed at or below this timestamp.
+	UndoneEvictionBound uint64 `protobuf:"fixed64,10,opt,name=undone_eviction_bound,json=undoneEvictionBound,proto3" json:"undone_eviction_bound,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardPlan) Reset() {
@@ -893,6 +913,13 @@ func (x *ShardPlan) GetKeptPurges() []string {
 		return x.KeptPurges
 	}
 	return nil
+}
+
+func (x *ShardPlan) GetUndoneEvictionBound() uint64 {
+	if x != nil {
+		return x.UndoneEvictionBound
+	}
+	return 0
 }
 
 // NodeState is the file "recovery" of a data directory.
@@ -1020,13 +1047,14 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12:\n" +
-	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\xe7\x01\n" +
+	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\x91\x02\n" +
 	"\bContents\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x12'\n" +
 	"\x0fprepared_purges\x18\x02 \x03(\tR\x0epreparedPurges\x12%\n" +
 	"\x0epending_purges\x18\x03 \x03(\tR\rpendingPurges\x12/\n" +
 	"\x13committed_timestamp\x18\x04 \x01(\x06R\x12committedTimestamp\x12-\n" +
-	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\"\xb0\x02\n" +
+	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
+	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\"\xda\x02\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1035,12 +1063,13 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fnext_node_id\x18\x05 \x01(\rR\n" +
 	"nextNodeId\x12\"\n" +
 	"\rnext_shard_id\x18\x06 \x01(\x04R\vnextShardId\x12'\n" +
-	"\x0fstart_timestamp\x18\a \x01(\x06R\x0estartTimestamp\"\x82\x01\n" +
+	"\x0fstart_timestamp\x18\a \x01(\x06R\x0estartTimestamp\x12(\n" +
+	"\x10undone_purge_ids\x18\b \x03(\tR\x0eundonePurgeIds\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
-	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\xbb\x03\n" +
+	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\xef\x03\n" +
 	"\tShardPlan\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12(\n" +
 	"\x10kept_replica_ids\x18\x02 \x03(\x04R\x0ekeptReplicaIds\x12A\n" +
@@ -1052,7 +1081,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fkept_through\x18\a \x01(\x06R\vkeptThrough\x12+\n" +
 	"\x11unresolved_purges\x18\b \x03(\tR\x10unresolvedPurges\x12\x1f\n" +
 	"\vkept_purges\x18\t \x03(\tR\n" +
-	"keptPurges\"\xb7\x01\n" +
+	"keptPurges\x122\n" +
+	"\x15undone_eviction_bound\x18\n" +
+	" \x01(\x06R\x13undoneEvictionBound\"\xb7\x01\n" +
 	"\tNodeState\x120\n" +
 	"\x05plans\x18\x01 \x03(\v2\x1a.tidemark.recovery.v1.PlanR\x05plans\x12&\n" +
 	"\x0fis_plan_pending\x18\x02 \x01(\bR\risPlanPending\x12!\n" +

@@ -580,6 +580,15 @@ func (m *Contents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UndonePurgeIds) > 0 {
+		for iNdEx := len(m.UndonePurgeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UndonePurgeIds[iNdEx])
+			copy(dAtA[i:], m.UndonePurgeIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndonePurgeIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.UncommittedPurges) > 0 {
 		for iNdEx := len(m.UncommittedPurges) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UncommittedPurges[iNdEx])
@@ -651,6 +660,15 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UndonePurgeIds) > 0 {
+		for iNdEx := len(m.UndonePurgeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UndonePurgeIds[iNdEx])
+			copy(dAtA[i:], m.UndonePurgeIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndonePurgeIds[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.StartTimestamp != 0 {
 		i -= 8
@@ -797,6 +815,12 @@ func (m *ShardPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoneEvictionBound != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UndoneEvictionBound))
+		i--
+		dAtA[i] = 0x51
 	}
 	if len(m.KeptPurges) > 0 {
 		for iNdEx := len(m.KeptPurges) - 1; iNdEx >= 0; iNdEx-- {
@@ -1229,6 +1253,12 @@ func (m *Contents) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UndonePurgeIds) > 0 {
+		for _, s := range m.UndonePurgeIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1265,6 +1295,12 @@ func (m *Plan) SizeVT() (n int) {
 	}
 	if m.StartTimestamp != 0 {
 		n += 9
+	}
+	if len(m.UndonePurgeIds) > 0 {
+		for _, s := range m.UndonePurgeIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1351,6 +1387,9 @@ func (m *ShardPlan) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UndoneEvictionBound != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2746,6 +2785,38 @@ func (m *Contents) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UncommittedPurges = append(m.UncommittedPurges, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndonePurgeIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndonePurgeIds = append(m.UndonePurgeIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2933,6 +3004,38 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndonePurgeIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndonePurgeIds = append(m.UndonePurgeIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3445,6 +3548,16 @@ func (m *ShardPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeptPurges = append(m.KeptPurges, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneEvictionBound", wireType)
+			}
+			m.UndoneEvictionBound = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndoneEvictionBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4994,6 +5107,42 @@ func (m *Contents) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UncommittedPurges = append(m.UncommittedPurges, stringValue)
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndonePurgeIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UndonePurgeIds = append(m.UndonePurgeIds, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5181,6 +5330,42 @@ func (m *Plan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndonePurgeIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UndonePurgeIds = append(m.UndonePurgeIds, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5705,6 +5890,16 @@ func (m *ShardPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeptPurges = append(m.KeptPurges, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneEvictionBound", wireType)
+			}
+			m.UndoneEvictionBound = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndoneEvictionBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

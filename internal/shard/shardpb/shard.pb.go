@@ -817,9 +817,11 @@ type Load struct {
 	// The leader has read the keys at this timestamp, and found no deletion, seal or row that excludes one of the rows.
 	FilterTimestamp uint64 `protobuf:"fixed64,1,opt,name=filter_timestamp,json=filterTimestamp,proto3" json:"filter_timestamp,omitempty"`
 	// With strictly ascending keys. Each timestamp is an origin, at most filter_timestamp.
-	Rows          []*tidemarkpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows []*tidemarkpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The purges that the filter has exempted, and that overlap the hull of the rows.
+	UndonePurgeIds []string `protobuf:"bytes,3,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -862,6 +864,13 @@ func (x *Load) GetFilterTimestamp() uint64 {
 func (x *Load) GetRows() []*tidemarkpb.Row {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *Load) GetUndonePurgeIds() []string {
+	if x != nil {
+		return x.UndonePurgeIds
 	}
 	return nil
 }
@@ -2183,11 +2192,13 @@ type Metadata struct {
 	// The point deletes above it are kept. Zero in format versions 1 to 5, where it equals gc_threshold.
 	DeleteThreshold uint64 `protobuf:"fixed64,50,opt,name=delete_threshold,json=deleteThreshold,proto3" json:"delete_threshold,omitempty"`
 	// No point delete, and no range delete, of the shard or its ancestors has committed below these timestamps.
-	FirstPointDeleteTimestamp uint64         `protobuf:"fixed64,51,opt,name=first_point_delete_timestamp,json=firstPointDeleteTimestamp,proto3" json:"first_point_delete_timestamp,omitempty"`
-	FirstRangeDeleteTimestamp uint64         `protobuf:"fixed64,52,opt,name=first_range_delete_timestamp,json=firstRangeDeleteTimestamp,proto3" json:"first_range_delete_timestamp,omitempty"`
-	RequestPolicy             *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	FirstPointDeleteTimestamp uint64 `protobuf:"fixed64,51,opt,name=first_point_delete_timestamp,json=firstPointDeleteTimestamp,proto3" json:"first_point_delete_timestamp,omitempty"`
+	FirstRangeDeleteTimestamp uint64 `protobuf:"fixed64,52,opt,name=first_range_delete_timestamp,json=firstRangeDeleteTimestamp,proto3" json:"first_range_delete_timestamp,omitempty"`
+	// The highest 256 undone_purge_ids of the loads of the shard and its ancestors, in ascending order.
+	UndonePurgeIds []string       `protobuf:"bytes,53,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
+	RequestPolicy  *RequestPolicy `protobuf:"bytes,38,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2386,6 +2397,13 @@ func (x *Metadata) GetFirstRangeDeleteTimestamp() uint64 {
 		return x.FirstRangeDeleteTimestamp
 	}
 	return 0
+}
+
+func (x *Metadata) GetUndonePurgeIds() []string {
+	if x != nil {
+		return x.UndonePurgeIds
+	}
+	return nil
 }
 
 func (x *Metadata) GetRequestPolicy() *RequestPolicy {
@@ -2811,10 +2829,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"W\n" +
+	"generation\"\x81\x01\n" +
 	"\x04Load\x12)\n" +
 	"\x10filter_timestamp\x18\x01 \x01(\x06R\x0ffilterTimestamp\x12$\n" +
-	"\x04rows\x18\x02 \x03(\v2\x10.tidemark.v1.RowR\x04rows\"\x90\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12(\n" +
+	"\x10undone_purge_ids\x18\x03 \x03(\tR\x0eundonePurgeIds\"\x90\x01\n" +
 	"\vChangeSeals\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
@@ -2917,7 +2936,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xc1\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xeb\n" +
 	"\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
@@ -2945,7 +2964,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12)\n" +
 	"\x10delete_threshold\x182 \x01(\x06R\x0fdeleteThreshold\x12?\n" +
 	"\x1cfirst_point_delete_timestamp\x183 \x01(\x06R\x19firstPointDeleteTimestamp\x12?\n" +
-	"\x1cfirst_range_delete_timestamp\x184 \x01(\x06R\x19firstRangeDeleteTimestamp\x12G\n" +
+	"\x1cfirst_range_delete_timestamp\x184 \x01(\x06R\x19firstRangeDeleteTimestamp\x12(\n" +
+	"\x10undone_purge_ids\x185 \x03(\tR\x0eundonePurgeIds\x12G\n" +
 	"\x0erequest_policy\x18& \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicyJ\x04\b(\x10)\"S\n" +
 	"\vSealRemoval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
