@@ -73,3 +73,8 @@ With syncs of up to 2 s on one voter, the longest of 40 failovers fell from 1,43
 | The same | p99 of 1.5 times normal | 10 of 600 | 1.9 times |
 | A slow link and a slow disk | The same | 7 of 300 | 24 times |
 | Two slow links; two delays | The same | 1 of 60 each | 20 times; 1.5 times |
+
+## A reserved port that was in use
+
+A node failed once with `address already in use` on a reserved port, during a scheduler delay of 200 ms. The check that a port is free listens on it briefly. A process that
+another test forks at that moment inherits the listener until its `exec`. A loop of checks beside forks reproduced that in 10 of 10 runs, and in none of 25 once the check held `syscall.ForkLock`.

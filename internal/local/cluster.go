@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -310,6 +311,9 @@ func (cluster *Cluster) reservePort(port int) bool {
 }
 
 func checkPortIsFree(port int) error {
+	// A child that is forked meanwhile would keep listening until its exec, and the node could then not bind the port.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", formatAddress(port))
 	if err != nil {
 		return err
