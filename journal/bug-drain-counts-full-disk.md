@@ -13,7 +13,7 @@ succeeded. Once that node stopped, even range deletes failed, and `status --chec
 depend on its peers, whose disks may have the same fault. Drains, the tolerated failures and a shard's availability omit such a voter, and
 `status` names it. The metric omits voters that are unverified, lack their replica, or have a full or stalled disk. On real processes the drain is now refused.
 
-**Test:** `TestNoDrainCountsAFullOrStalledDisk` in `internal/directory`, `TestShardAvailability` in `internal/server`, and
+**Test:** `TestNoDrainCountsAFullOrStalledDisk` in `internal/directory`, `TestShardAvailability` in `internal/server/admin`, and
 `TestLeaderCountsNoVoterWithoutAReplicaOrDiskSpace` in `internal/store`.
 
 **Cost:** `ReplicaStatus` has the new field `disk_fault`. A shard without a quorum of working disks is `UNAVAILABLE` even while it answers

@@ -33,7 +33,6 @@ func (service *purgeService) changeSeal(ctx context.Context, request *pb.SealReq
 	})
 }
 
-// ListSeals returns one page of the seals in span, without authorization.
 func (service *purgeService) ListSeals(ctx context.Context, request *pb.ListSealsRequest) (*pb.ListSealsResponse, error) {
 	if failure := request.Span.Validate("span"); failure != nil {
 		return nil, failure

@@ -56,7 +56,7 @@ type Budgets struct {
 	getUptime               func() time.Duration
 }
 
-// NewBudgets allows budgetBytes for requests in flight, and again for unsent responses. GetUptime is the clock of deadlines.
+// NewBudgets allows budgetBytes for requests in flight, and again for unsent responses. getUptime is the clock of deadlines.
 func NewBudgets(budgetBytes int64, getUptime func() time.Duration) *Budgets {
 	budgets := &Budgets{Inbound: newInboundBudget(budgetBytes), calls: newCallLimiter(budgetBytes / 2), getUptime: getUptime}
 	budgets.Requests.LimitBytes, budgets.Responses.LimitBytes = budgetBytes, budgetBytes
