@@ -196,8 +196,9 @@ func (generator *generator) writeEveryKind(round int) {
 		"delete-range", "--prefix", sealedPrefix, "--seal", "--name", "sealed-"+suffix, "--yes"))
 	removal := []string{"seal", "remove", "--prefix", sealedPrefix + "open/"}
 	usage := requireValue(exec.Command(generator.binary, "seal", "remove", "--help").Output())
-	if strings.Contains(string(usage), "NAME") { // Seals have names from format version 6.
+	if strings.Contains(string(usage), "NAME") { // Named seals and loads begin with format version 6.
 		removal = append(removal, "sealed-"+suffix)
+		generator.writeLoads(suffix)
 	}
 	generator.runCommand("", removal...)
 	generator.runCommand("", "hold", "create", "--prefix", sealedPrefix, "--name", "legal-hold-"+suffix)
@@ -227,6 +228,24 @@ func (generator *generator) writeEveryKind(round int) {
 	for _, index := range []int{50, 330, 510, 850, 910} {
 		runWrite("put", formatKey(index+round), "later")
 	}
+}
+
+// writeLoads stores loaded rows, a job, a purge by origin, a purge by key and an undone purge.
+func (generator *generator) writeLoads(suffix string) {
+	prefix := "row/13/loaded-" + suffix + "/"
+	generator.runCommand("", "import-job", "create", "--prefix", prefix, "--name", "job-"+suffix)
+	var lines strings.Builder
+	for year := 2011; year <= 2014; year++ {
+		fmt.Fprintf(&lines, `{"key": "%s%d", "value": "loaded", "timestamp": "%[2]d-06-01T00:00:00Z"}`+"\n", prefix, year)
+	}
+	generator.runCommand(lines.String(), "import", "-", "--job", "job-"+suffix)
+	generator.recordCommit(generator.runCommand("", "delete-range", "--prefix", prefix, "--cutoff", "2012-01-01T00:00:00Z", "--yes"))
+	deletion := fmt.Sprintf(`{"op": "delete", "key": "%s2012"}`, prefix)
+	keyPurge := generator.recordCommand([]string{"commit_timestamp", "purge_id"}, deletion, "batch", "-", "--name", "keys-"+suffix)
+	generator.runCommand("", "delete-range", "--prefix", prefix, "--name", "undone-"+suffix, "--yes")
+	generator.runCommand("", "purge", "undo", "undone-"+suffix, "--yes")
+	generator.recordReceipt("undone-" + suffix)
+	generator.recordCommand([]string{"name", "keys", "state"}, "", "purge", "status", keyPurge["purge_id"].(string))
 }
 
 func (generator *generator) writeSettings(purges pb.PurgesClient) {
