@@ -18,10 +18,10 @@ func readText(t *testing.T, path string) string {
 }
 
 func TestIndexAndKnownIssuesFollowEachBugsState(t *testing.T) {
-	paths, err := filepath.Glob("journal/bug-*.md")
+	paths, err := filepath.Glob("journal/bugs/[a-z0-9]*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	readme, index := readText(t, "README.md"), readText(t, "journal/README.md")
+	knownIssues, index := readText(t, "docs/known-issues.md"), readText(t, "journal/bugs/README.md")
 	semantics := readText(t, "docs/semantics.md")
 	statePattern := regexp.MustCompile(`(?m)^State: (open|partly fixed|unfixable|outside the fault model|fixed|refuted)$`)
 	for _, path := range paths {
@@ -31,7 +31,7 @@ func TestIndexAndKnownIssuesFollowEachBugsState(t *testing.T) {
 		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+") | "+state+" |"), "the journal's index lacks %s as %s", path, state)
 		isOutside := state == "outside the fault model"
 		assert.True(t, !isOutside || strings.Contains(semantics, "(../"+path+")"), "the fault model lacks %s", path)
-		assert.Equal(t, state != "fixed" && state != "refuted" && !isOutside, strings.Contains(readme, "("+path+")"),
-			"whether the README's known issues list %s, which is %s", path, state)
+		assert.Equal(t, state != "fixed" && state != "refuted" && !isOutside, strings.Contains(knownIssues, "(../"+path+")"),
+			"whether the known issues list %s, which is %s", path, state)
 	}
 }

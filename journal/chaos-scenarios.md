@@ -133,7 +133,7 @@ recorded then, so an old shard that recovered never became ready (seeds 168 and 
 One short run waited two minutes for its undecided purges. Its disks had stalled and leaderships had moved, probably the last
 shard's to the one node that applies. A purge that ends before the kill now counts as an interrupted setup.
 
-That rule had a race, which [failed CI once](bug-promotion-test-race.md).
+That rule had a race, which [failed CI once](bugs/promotion-test-race.md).
 
 ## Where a promotion's time goes
 

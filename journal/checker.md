@@ -23,7 +23,7 @@ engine must not do, which makes it a good independent model.
 matter. Instead each keeps the set of commit timestamps that no read has contradicted. A visible old
 version removes an interval; a missing row that only this write can explain keeps one. An empty set is a
 violation. Constraints only intersect, so the order of reads does not matter and none has to be kept.
-If several writes can explain a missing row, none is constrained until [reads exclude all but one](bug-checker-unknown-outcomes.md):
+If several writes can explain a missing row, none is constrained until [reads exclude all but one](bugs/checker-unknown-outcomes.md):
 that can miss a violation, but cannot invent one.
 
 The test's own store keeps a full copy of the state per commit. In histories of 600 calls, ten of eleven

@@ -24,9 +24,9 @@ Against the older commit's one undisturbed run, saturated throughput is 4 to 5% 
 there, and 6.7% fewer rows per core at light load, which these runs do not repeat.
 
 These points use the Go client's stream. Unary gRPC, changes of holds and seals, imports, splits and snapshots were not measured.
-[Writes that all cross shards](bug-tie-lost-update.md) cost more.
+[Writes that all cross shards](bugs/tie-lost-update.md) cost more.
 
-The first attempt measured nothing: the new refusal of [repeated flags](bug-known-flag-handling.md) had broken the measurement tool.
+The first attempt measured nothing: the new refusal of [repeated flags](bugs/known-flag-handling.md) had broken the measurement tool.
 
 ## Format version 5
 

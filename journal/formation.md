@@ -46,5 +46,5 @@ and its old record as two members, and let an unlisted node probe forever.
 ## An explicit command after all
 
 The listening period and the guard for short lists both failed on real processes, and `tidemark init` replaced them: see
-[the second cluster](bug-known-second-cluster.md) and [the bypassed guard](bug-join-guard-bypassed.md). The contacts remain, so that emptied
+[the second cluster](bugs/known-second-cluster.md) and [the bypassed guard](bugs/join-guard-bypassed.md). The contacts remain, so that emptied
 founders find their cluster.

@@ -40,7 +40,7 @@ that is not intact gets no span until it is verified: my first version let an ol
 
 A witness of another lineage, or a later rejoin that a peer remembers, also occur after a harmless move or crash. Counting
 them would make an ordinary power failure need an operator. So three cold copies that are restored together go unnoticed.
-[A later fix](bug-old-backup-undetected.md) counts a witness of another lineage if its sequence is beyond the log.
+[A later fix](bugs/old-backup-undetected.md) counts a witness of another lineage if its sequence is beyond the log.
 
 ## A corrupt manifest
 

@@ -78,4 +78,4 @@ A load with an as-of time does not use those records. Whether it stops then depe
 
 ## Limits
 
-A recovery can lose the directory's `undone` mark, so each shard [records its last 256 undone purges](bug-recovered-directory-loses-names.md#a-lost-undone-mark) too.
+A recovery can lose the directory's `undone` mark, so each shard [records its last 256 undone purges](bugs/recovered-directory-loses-names.md#a-lost-undone-mark) too.

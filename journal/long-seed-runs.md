@@ -15,4 +15,4 @@ on many machines still failed about once in 15,000 seeds, and each run found ano
 
 One seed of the last 1,124,000 (7095042, at `6eee60f`) failed the limit on progress. Reports that the network had delayed for a minute made
 the directory take nodes for restored disks, so a purge was reported erased 52 s after its commit, against a limit of 40 s. That errs on the safe side.
-The fix is in [bug-delayed-report-regression.md](bug-delayed-report-regression.md).
+The fix is in [delayed-report-regression.md](bugs/delayed-report-regression.md).

@@ -62,4 +62,4 @@ silence and repeated it for 10 s, because only writes had an allowance for their
 | The call's age, in the coordinator (kept; on other machines) | 19 | 7 to 51 s |
 
 No run of the three designs failed; those still running when the sample ended are not counted. The client shares one check among the small calls
-of a route, which an allowance per call would defeat during a failover. It [counts arriving bytes](bug-slow-response-repeated.md) instead, for a call whose response is slow.
+of a route, which an allowance per call would defeat during a failover. It [counts arriving bytes](bugs/slow-response-repeated.md) instead, for a call whose response is slow.

@@ -22,7 +22,7 @@ no `FinishSplit`. The generation in each command makes the leader's check suffic
 
 One pending split was planned, but the field is a list. It reuses the field in which 0.1.0 stored its last 64 splits, so that all of those are
 pending after an upgrade, and no snapshot skips one. A replica that 0.1.0 had already removed
-[first applies its split](bug-upgraded-split-erased.md).
+[first applies its split](bugs/upgraded-split-erased.md).
 
 ## Exhaustive check
 

@@ -11,7 +11,7 @@ and shared its workers with compaction, so sixteen retention calls on a large te
 |---|---|
 | Skip tables and subtrees above the cutoff | Rejected. One old row in each channel makes it read everything again. |
 | The 64 to 128 samples that each table keeps in memory | Rejected on paper. One sample of a 5 GB table is 40 MB or more, so a small limit would refuse a purge of one row. The first sample is also the oldest row of its channel. |
-| **A stratified sample of at most 256 blocks a table, chosen through the index** | Chosen. The bound was [later replaced](bug-size-limit-overwritten-rows.md) by pages and a timeout. |
+| **A stratified sample of at most 256 blocks a table, chosen through the index** | Chosen. The bound was [later replaced](bugs/size-limit-overwritten-rows.md) by pages and a timeout. |
 
 The sample is exact for a narrow span, and for a purge that covers nothing. Each covered entry is looked up, so overwritten and
 deleted rows do not count, as before. The position within a stratum advances by the golden ratio: a fixed one would read

@@ -3,7 +3,7 @@
 ## Problem
 
 One user's messages are scattered, so an application erases them by key. Such a batch had no name and no receipt. With a range delete added, it got a receipt that
-[ignored the keys](bug-receipt-omits-point-deletes.md).
+[ignored the keys](bugs/receipt-omits-point-deletes.md).
 
 ## Options
 

@@ -4,7 +4,7 @@
 
 `tidemark recover` let single shards elect leaders without their missing voters, and the cluster kept its ID. A missing disk could then return with
 committed entries that the recovery had given up. Epochs and lineages ordered such histories in replicas, snapshots, catalogs, routes and receipts.
-About twenty entries of this journal are bugs of that mechanism, and [two recoveries that did not know each other](bug-recovery-conflict-unresolved.md) could not
+About twenty entries of this journal are bugs of that mechanism, and [two recoveries that did not know each other](bugs/recovery-conflict-unresolved.md) could not
 always be ordered. Lineages also assumed that a shard keeps its start key for ever, which rules out merges.
 
 ## Options
@@ -22,8 +22,8 @@ Permits became unnecessary because a successor starts without promises. An exclu
 that it acknowledged in it.
 
 The plan counts the whole selected log as committed. The planner then knows each final descriptor, and can add an entry. That ended four outages:
-[the joint configuration](bug-joint-configuration-stall.md), [the corrupt child](bug-corrupt-child-blocks-recover.md), [the corrupt parent](bug-corrupt-parent-blocks-recover.md) and
-[the erased voter](bug-power-loss-waits-for-erased-voter.md).
+[the joint configuration](bugs/joint-configuration-stall.md), [the corrupt child](bugs/corrupt-child-blocks-recover.md), [the corrupt parent](bugs/corrupt-parent-blocks-recover.md) and
+[the erased voter](bugs/power-loss-waits-for-erased-voter.md).
 
 ## Wrong guesses
 

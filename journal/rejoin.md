@@ -26,7 +26,7 @@ Voting rights depended on five durable records, five more fields and a ten-field
 | A nonce on all votes | Later incarnations still vote in an old recovery election, after 8.0 million states. |
 | Use the process's boot ID | Rejected: corruption recreates a replica within one process. |
 | Crash vectors | Unnecessary: a committed Rejoin already blocks older candidates through Raft's log comparison. |
-| Recovery with four of five votes | Loses a write. So `--recovery-timeout` was unsafe with old disks, and was [removed](bug-known-recover-old-disk.md). |
+| Recovery with four of five votes | Loses a write. So `--recovery-timeout` was unsafe with old disks, and was [removed](bugs/known-recover-old-disk.md). |
 | **Every request and reply names an incarnation; one kind of admission** | Chosen. No violation in 62, 34 and 23 million states, or in 25 million random walks. |
 
 The random walks missed one of eight faulty variants, so the project's own check is exhaustive.

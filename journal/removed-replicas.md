@@ -32,7 +32,7 @@ A node refuses a snapshot for such an ID, and does not report the replica as mis
 the record is an old disk, and counts toward the two. The replica's log records are now removed after that
 commit and not before, so a crash in between cannot leave a voter without its log either.
 
-The record alone proved too weak, because catching up does not restore it: see [the bug](bug-forgotten-replica-removal.md).
+The record alone proved too weak, because catching up does not restore it: see [the bug](bugs/forgotten-replica-removal.md).
 
 ## The wrong guess
 

@@ -3,8 +3,8 @@
 ## Problem
 
 A cluster could begin with one to four voters and grow to five. Four known cases then served purged rows and lost acknowledged writes:
-[former sole voters](bug-former-sole-voter-serves.md), [a copy left behind by a move](bug-left-behind-copy-serves.md),
-[a copy of the first learner](bug-learner-copy-votes.md) and [three founders](bug-three-founders-serve.md). The fault model of five voters
+[former sole voters](bugs/former-sole-voter-serves.md), [a copy left behind by a move](bugs/left-behind-copy-serves.md),
+[a copy of the first learner](bugs/learner-copy-votes.md) and [three founders](bugs/three-founders-serve.md). The fault model of five voters
 permits two old disks, and two disks from an earlier time can be a quorum of that time. Each entry shows two histories that no node can tell apart,
 so no rule at the election fixes them. The partial fix, which took the length of `--join` as evidence, caused six outages of its own.
 
@@ -18,9 +18,9 @@ so no rule at the election fixes them. The partial fix, which took the length of
 
 `init --replicas 1|3|5` selects the founders, and a move only swaps one voter. A single voter never moves, because its old copy would stay a quorum.
 This removed the rules about `--join`, the log's flag 32, a flag of the peer protocol, the removal of voters, and the directory's count of nodes that
-ran together, which [three](bug-five-nodes-shrink.md) [earlier](bug-five-voters-shrink.md) [bugs](bug-five-voters-shrink-early.md) were in.
+ran together, which [three](bugs/five-nodes-shrink.md) [earlier](bugs/five-voters-shrink.md) [bugs](bugs/five-voters-shrink-early.md) were in.
 
-The removal of voters had a second user: [a voter that a given-up move had erased](bug-given-up-move-erased-voter.md) was removed, and a repair added another.
+The removal of voters had a second user: [a voter that a given-up move had erased](bugs/given-up-move-erased-voter.md) was removed, and a repair added another.
 The leader now gives it a new ID on the same node, in one entry instead of five.
 
 ## Clusters of earlier releases

@@ -2,8 +2,8 @@
 
 ## Problem
 
-Three bugs had proofs that no node can answer an old form of request correctly: [a change without a fence](bug-unfenced-sealed-purge.md), [a named purge in one
-request](bug-old-client-loses-cutoff.md), and [the rerun of a batch of 0.1.0](bug-old-name-keeps-value-hash.md). Each proof assumed that the request must be served. That was the wrong guess:
+Three bugs had proofs that no node can answer an old form of request correctly: [a change without a fence](bugs/unfenced-sealed-purge.md), [a named purge in one
+request](bugs/old-client-loses-cutoff.md), and [the rerun of a batch of 0.1.0](bugs/old-name-keeps-value-hash.md). Each proof assumed that the request must be served. That was the wrong guess:
 a refusal stops a job visibly, and a wrong answer removes rows silently.
 
 ## Options

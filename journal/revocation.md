@@ -32,7 +32,7 @@ policy's version instead. The creation of a hold deletes nothing, and may still 
 
 ## Shards log the version
 
-One dead node failed every revocation, and a separated one [kept serving historical reads](bug-stale-roles-without-directory.md). Among 1,000 machines, one is nearly always down.
+One dead node failed every revocation, and a separated one [kept serving historical reads](bugs/stale-roles-without-directory.md). Among 1,000 machines, one is nearly always down.
 
 A revocation now succeeds once every shard has logged the version of the roles, and has decided its earlier cross-shard writes. Any one shard's
 quorum then proves that a node's copy is old. Points 1 and 3 remain. Points 2 and 4 became that one visit.

@@ -11,7 +11,7 @@ A purge does not stop later writes, so an offboarded tenant could refill. A seal
 | In apply, for `write` and `prepare` | Chosen. `SEALED` is stored under the request ID, also when a participant refuses (`Decide.is_sealed`). A refused value is in the log until that is erased, like one of a failed precondition. |
 
 A part that was prepared before the seal still commits, so creating a seal waits for it. A purge with a seal first did that too, and
-then sent its write; it later became [one two-phase write](bug-known-partial-seal.md).
+then sent its write; it later became [one two-phase write](bugs/known-partial-seal.md).
 
 ## Delayed attempts
 
@@ -22,8 +22,8 @@ a later call has made the opposite change.
   timestamp, and the acknowledged removal then leaves it.
 - Chosen: each attempt fixes a fence (a default cutoff), and then checks that its request ID has no result. A shard refuses the
   command if an opposite change lies above the fence, and the attempt starts again. A purge's result is its write's. A plain change
-  recorded its completion with `cancel`, until it too became [one write](bug-known-partial-seal.md). Shards keep a timestamp for each seal. One timestamp for all removals
-  [let a neighbor starve a seal](bug-seal-fence-starvation.md), so they also keep the spans of recent removals.
+  recorded its completion with `cancel`, until it too became [one write](bugs/known-partial-seal.md). Shards keep a timestamp for each seal. One timestamp for all removals
+  [let a neighbor starve a seal](bugs/seal-fence-starvation.md), so they also keep the spans of recent removals.
 
 ## A million seals
 
@@ -47,7 +47,7 @@ So a million seals in one shard are not free. CPU time of `Apply` for each 200-b
 
 ## Names
 
-A removal used to [end the seals of other callers](bug-seal-removal-unseals-tenant.md).
+A removal used to [end the seals of other callers](bugs/seal-removal-unseals-tenant.md).
 
 | Option | Verdict |
 |---|---|

@@ -1,12 +1,14 @@
 # Untried leads
 
-These suspicions are neither reproduced nor refuted. They are model-labelled, and by reading unless stated. A lead becomes a [bug](README.md#bugs) once it repeats.
+These suspicions are neither reproduced nor refuted. They are model-labelled, and by reading unless stated. A lead becomes a [bug](bugs/README.md) once it repeats.
 Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 ## Could lose data or give a wrong answer
 
 | Lead | Where |
 |---|---|
+| A predecessor's `MANIFEST` is put back alone on a member of the successor. The markers detect only whole volumes. | `store/offline/` |
+| The erased repetition of a given-up purge is undone, and the console counts that purge again only after a restart. | `server/backend/given_up_purges.go` |
 
 ## Could crash, hang or break another promise
 
@@ -37,29 +39,32 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Each checkpoint allows one more rewrite that does not fit. | `lsm/reclamation.go` |
 | A floor that was reserved without log budget does not become durable at a later sync, so cutoffs are refused needlessly. | `replica/floor.go` |
 | Python endpoints that answer a probe, but reach no leader, hold an attempt for 10 s instead of 4 s. | `/clients/python/src/tidemark/_connection.py` |
-| With `Status.IsVerified` [one sync later](bug-stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
+| With `Status.IsVerified` [one sync later](bugs/stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/scheduler` |
 
 ## Remainders without a test
 
 | Remainder | Where |
 |---|---|
-| A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot/sender.go` |
-| Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bug-kept-log-delays-erasure.md). | `store/scheduler` |
-| A cross-shard purge that is in progress during a recovery can be [`given_up`](bug-recover-named-purge-not-repeated.md) although it completed. | `purge/` |
-| With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
-| Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/scheduler/state_memory.go` |
-| A panic [loses the queued log records](bug-blocked-standard-error.md). | `cli/log_writer.go` |
+| A follower that is slower than the load [receives snapshots for ever](bugs/snapshot-needs-disk-space.md). | `store/snapshot/sender.go` |
+| Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bugs/kept-log-delays-erasure.md). | `store/scheduler` |
+| A cross-shard purge that is in progress during a recovery can be [`given_up`](bugs/recover-named-purge-not-repeated.md) although it completed. | `purge/` |
+| With fewer than three founders, one wrong clock [delays erasure](bugs/erasure-late-after-outage.md). | `liveness/median_clock.go` |
+| Seals and the stored results of writes [have no bound in memory](bugs/known-tombstone-memory.md). | `store/scheduler/state_memory.go` |
+| A panic [loses the queued log records](bugs/blocked-standard-error.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
 
 ## Not covered
 
 | Gap | Where |
 |---|---|
-| The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
+| A recovery on full disks, with set-aside log segments, or in a cluster whose shards have different numbers of voters | `store/offline/` |
+| Manifests that return to a shard with a large log; its test needed the recovery of a single shard. | `store/` |
+| The time in which the real Go client drains its backlog after an outage, except in the full-size scenario. The simulated client has no send window. | `chaos/outage.go` |
+| The exhaustive check has [no epochs, lineages or removal of a voter](bugs/rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
 | The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
 | No recovery ran with wrong clocks. | `/audit/` |
 | The console under mutual TLS; `verify` and `purge wait` when their only endpoint fails | `server/`, `cli/` |
 | Torn sectors on real devices, and a real snapshot of a virtual machine | `raftlog/` |
 | The systemd unit and the Kubernetes manifest, under systemd and Kubernetes | `/packaging/` |
-| The arguments that a bug is [unfixable](README.md#bugs) have had one further reader, a model, and no formal check. | `/journal/` |
+| The arguments that a bug is [unfixable](bugs/README.md) have had one further reader, a model, and no formal check. | `/journal/` |

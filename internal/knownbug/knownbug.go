@@ -7,7 +7,7 @@
 //	require.NoError(t, err)
 //	assert.Len(knownbug.ExpectFailure(t, "scan-order"), rows, 2)
 //
-// The bug's name is the NAME of journal/bug-NAME.md. Once the bug is fixed, replacing the call by t
+// The bug's name is the NAME of journal/bugs/NAME.md. Once the bug is fixed, replacing the call by t
 // turns the test into its regression test.
 package knownbug
 
@@ -48,7 +48,7 @@ func ExpectFailure(t Test, name string) *Expectation {
 		t.Helper()
 		if !expectation.hasFailed.Load() && !t.Failed() && !t.Skipped() {
 			t.Errorf("known bug %s did not show: if it is fixed, replace knownbug.ExpectFailure by t to make "+
-				"this a regression test, and update journal/bug-%s.md and the README's known issues", name, name)
+				"this a regression test, and update journal/bugs/%s.md and docs/known-issues.md", name, name)
 		}
 	})
 	return expectation

@@ -58,7 +58,7 @@ func TestSymptomIsLoggedUnlessStrict(t *testing.T) {
 
 func TestAbsentSymptomFailsOnlyExpectFailure(t *testing.T) {
 	test := runTest(t, "", func(test *recordedTest) { assert.Equal(knownbug.ExpectFailure(test, "example"), 1, 1) })
-	assert.Regexp(t, `example did not show.*regression test.*journal/bug-example\.md`, test.errors)
+	assert.Regexp(t, `example did not show.*regression test.*journal/bugs/example\.md`, test.errors)
 	test = runTest(t, "1", func(test *recordedTest) { assert.Equal(knownbug.AllowFailure(test, "example"), 1, 1) })
 	assert.Empty(t, test.errors)
 }

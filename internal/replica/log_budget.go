@@ -10,7 +10,7 @@ import (
 
 // On a disk that has only the space for the node's next start, the log has a budget. A leader logs only what fits in its own
 // budget and in those of a quorum, and refuses the rest at once. Elections, rejoins and moves are exempt, because latest reads and
-// repairs need them, so followers accept more than the budget. See journal/bug-full-leader-cannot-restart.md.
+// repairs need them, so followers accept more than the budget. See journal/bugs/full-leader-cannot-restart.md.
 
 // The log may grow by the free space that remains, divided by one of these. The budget is therefore an eighth of the space
 // that was free at its start, and followers accept a quarter.

@@ -166,7 +166,7 @@ def test_client_after_a_fork_is_refused_with_the_remedy(cluster: Cluster) -> Non
     assert output.startswith("ClosedError") and "forkserver" in output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gRPC does not survive a fork: journal/bug-python-fork-unusable.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gRPC does not survive a fork: journal/bugs/python-fork-unusable.md")
 def test_client_after_a_fork_works(cluster: Cluster) -> None:
     assert run_forked_client(cluster) == "written\n"
 
@@ -288,7 +288,7 @@ def test_call_outlasts_slow_probes(monkeypatch: pytest.MonkeyPatch, durations: l
     simulate_get(monkeypatch, durations, durations, 30)
 
 
-@pytest.mark.xfail(strict=True, raises=tidemark.UnavailableError, reason="journal/bug-python-isolated-endpoints.md")
+@pytest.mark.xfail(strict=True, raises=tidemark.UnavailableError, reason="journal/bugs/python-isolated-endpoints.md")
 def test_call_outlasts_isolated_endpoints(monkeypatch: pytest.MonkeyPatch) -> None:
     simulate_get(monkeypatch, [math.inf] * 3 + [1.0] * 4, [0.1] * 7, 15)
 

@@ -8,7 +8,7 @@ import (
 // A process can be paused while a copy of its disk runs elsewhere. The copy counted for nothing until a majority
 // without it had logged its Rejoin, so the host shows the original each Rejoin of it before the original can act:
 // those of an append or a snapshot, and the sender's latest in a vote request, a heartbeat and a request to confirm
-// a term. A sender that lacks the Rejoin is refused by that majority. journal/bug-known-duplicate-directory.md
+// a term. A sender that lacks the Rejoin is refused by that majority. journal/bugs/known-duplicate-directory.md
 // has the argument.
 
 // Rejoin identifies a Rejoin command. Incarnation is the one that asked for it, or zero if it is of all replicas.

@@ -29,7 +29,7 @@ const (
 )
 
 // AdoptionCheck keeps clients from the replicas of a node that has adopted files without an owner, until their rows are
-// known to equal those of their peers. Nothing in such a file shows its cluster. See journal/bug-known-foreign-file.md.
+// known to equal those of their peers. Nothing in such a file shows its cluster. See journal/bugs/known-foreign-file.md.
 type AdoptionCheck struct {
 	manager *Manager
 	// A replica serves clients once every voter has matched it: a voter with a foreign log may have replicated the end of that

@@ -1,19 +1,0 @@
-# Cross-shard calls stall while some links of a node stay cut
-
-State: partly fixed
-
-**Found by:** the project's own review; the simulation excused such stalls, and a model tester of the clients' record showed them on real
-processes.
-
-**How it showed:** With some links of two nodes cut, a purge was aborted, or a scan was unanswered, until the links returned.
-
-**Cause:** [Stale bypass marks](bug-stale-relay-bypass.md) hid working relays, and [leaders stayed](bug-known-cut-link.md) at the ends of cut links.
-
-**Fix:** Those two. No stall showed in 9,000 seeds of the profile `minority`, or in 63 rounds of cuts on real processes. The simulation fails every
-seed that makes no progress.
-
-**What is left:** A relay is a replica of the target shard. If a home shard's leader reaches none of a participant's five replicas, and all of its
-own, their cross-shard writes are not committed. A second relay, through any live peer, would cover that; it was not attempted.
-
-**Test:** `TestSeeds` with `-profile minority` in `internal/simulation`.
-`TestCrossShardWriteCompletesWithoutALinkFromItsHomeToAnyReplicaOfAParticipant` in `internal/directory` is expected to fail.

@@ -1,26 +1,0 @@
-# Range tombstones take a node far beyond its memory
-
-State: partly fixed
-
-**Found by:** the project's own review; the manual or the journal admitted it, and a model tester of access and limits showed it on real
-processes.
-
-**How it showed:** 80 purges of 1,000 spans with bounds of 2 KiB took every node to 700 MiB under `--memory 128MiB`, also after a restart.
-
-**Cause:** The tombstone index is wholly in memory until compactions drop the tombstones, and admission did not consider it.
-
-**Fix:** Tombstones have a quarter of the store's memory. Once that is used, a leader refuses writes and prepared parts of over 16 spans, on
-the shards that have more than an equal share. Purges of up to 16 spans always pass, and
-[so do those of a user with few large ones](bug-neighbor-blocks-large-purge.md). The same 80 purges
-now peak at 125 MiB: 3 succeed and 77 are refused. The code is `INVALID_ARGUMENT`. `OVERLOADED` would make
-callers retry for hours, and each retry of a cross-shard purge would block the reads of its other parts for 3 s.
-
-The first reproduction sends no cutoff, so today's API refuses all of its purges, with or without this fix. The rerun added one.
-
-**What is left:** Purges of up to 16 spans, seals and the stored results of writes have no bound. Refusing those would stop deletion, so the
-index would have to be paged from disk, which was not attempted. The purges that are in flight when the budget is reached pass it.
-
-**Tests:** `TestTombstonesStayWithinTheNodesMemory` in `internal/store`, `TestTombstonesOfOneShardBlockOnlyItsOwnLargePurges` in
-`internal/coordinator`, and the expected failure `TestTombstonesOfSmallPurgesStayWithinTheNodesMemory`.
-
-**Cost:** A user who has filled a shard's budget needs purges of at most 16 spans, for up to `--erasure-deadline`, or for as long as a hold keeps its tombstones.

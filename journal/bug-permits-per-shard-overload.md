@@ -1,18 +1,0 @@
-# A tenant with many shards makes other tenants' exports fail
-
-State: open
-
-**Found by:** a model tester of the last fixes. `128b67c` has it too, and worse.
-
-**How it showed:** A tenant with only `read` sent `ScanVersions` from 2,500 callers to its 60 shards, with five nodes and the load on three
-busy cores. Another tenant's `export --versions` failed in all three runs, and its `usage` in one. Its puts and purges took 3 to 16 s. With
-all calls on one shard, each took at most 0.5 s. No answer was wrong, and no node exited.
-
-**Cause:** [Permits per shard](bug-permit-starvation.md) undid part of the [fix for abandoned version scans](bug-version-scan-backlog.md).
-Both semaphores have the scope in their key, so only their bytes limit a user's running calls. A user with n shards runs 4n version scans
-on a node, which has room for 32.
-
-**What is left:** No fix was attempted, for lack of time. Semaphores per user and per node over all scopes, acquired last, would bound the
-calls. Calls for a shard without a leader would have to be exempt, and each user needs a share of the version scans.
-
-**Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server/guard` shows the missing bound, not the delays.

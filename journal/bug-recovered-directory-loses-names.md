@@ -1,49 +1,0 @@
-# After a recovery of the directory, a rerun removed newer rows
-
-State: partly fixed
-
-**Found by:** a model that read the code. A scripted simulation then showed it.
-
-**How it showed:** A named purge committed on a shard of other nodes than the directory's. `recover` gave up its claim and its receipt. The rerun found a free name, took a new
-cutoff, and removed the rows written since the first run.
-
-**Cause:** Only the directory knew the name. The shard releases a receipt once the directory has stored it, and a tombstone has no name.
-
-**Fix:** The sequence of a named purge's request ID is now a 62-bit hash of its name, so its tombstones identify it. In a directory that has had a recovery, a name without a receipt is
-looked up among the tombstones of the purge's first shard. If one is found, and no receipt is on its way, the run counts as [given up](bug-recover-named-purge-not-repeated.md):
-it is repeated with its cutoff and gets a receipt, or is refused if it has a seal, puts, point deletes or a precondition.
-
-**What is left:** The rerun is a first run if the tombstones were dropped, which is after `--history` at the earliest, if the lost run had only claimed its name, or if an earlier release ran it.
-In the first two cases nothing about the run remains on any running node, so the cluster is in the state that it would have without it. Keeping each name on its shards for the
-receipt retention would narrow the first case, and needs a second store of names. Refusing every new name after a recovery would stop all named purges.
-
-**Tests:** `TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory`, and the expected failure `TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped`.
-
-**Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
-One more field between nodes; stored data keeps its format.
-
-**Failed attempt:** After a recovery, shard leaders copied each named tombstone without a receipt to a directory row, which kept the cutoff beyond `--history`. A model tester showed that
-under any hold that row outlived the rerun's receipt, because partial expiry did not delete it. A later use of the name then had the first run's cutoff, and left rows. The change was dropped.
-
-**Since a recovery [founds a successor](recovery-successors.md).** Until `recover finish`, an unknown name needs an explicit cutoff, and may have no seal, puts or point deletes. That also
-keeps a lost name from taking a default cutoff for other spans. What is left needs an operator who finishes the recovery although such a purge will be rerun.
-`TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal. A lost name still accepts a purge of other spans,
-with an explicit cutoff or after `recover finish`, because its fingerprint is lost too.
-
-## A lost undone mark
-
-This part is fixed. A recovery could give up the directory's `undone` mark while a shard kept the rows that the undo had loaded. After `recover finish` the receipt said `erased`.
-
-**Fix:** A `load` command names the exempt purges that overlap its rows, and the shard keeps those IDs in its metadata, so snapshots and splits carry them. A report adds the IDs of
-unapplied entries, and the plan stores the union. In the successor a listed purge is undone: in its receipt, for a load that exempts it, and for the undo of an earlier purge.
-
-| Option | Verdict |
-|---|---|
-| Write the lost marks to the successor's directory | Rejected by argument. Readers would have to wait for that write, and the next recovery can lose it. Every node has the plans before it serves. |
-| Keep every ID on the shard | Rejected by argument. Each checkpoint and report would grow without a bound. |
-| Refuse an undo at the bound, or evict silently | Rejected by argument. The first blocks undos for ever, and the second keeps the wrong answer. |
-| Keep the highest 256 IDs, and let a full list imply all lower ones | Chosen. At most 7 KiB for each replica. |
-
-**Cost:** If a shard's list is full at a recovery, its older purges are reported as `undone` even if they were erased. That errs on the safe side, and lets no load exempt them.
-
-**Tests:** `TestUndonePurgeIsNotErasedAfterARecoveryOfTheDirectory`, `TestUndonePurgeIsNotErasedAfterItsShardHasEvictedItsID` and, on real processes, `TestPurgeStaysUndoneAfterARecoveryLosesItsMark`.

@@ -1,0 +1,382 @@
+# Bugs
+
+| Bug | State |
+|---|---|
+| [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
+| [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | open |
+| [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | open |
+| [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
+| [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | open |
+| [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | open |
+| [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | open |
+| [A backup loaded with `--overwrite` before an import's undo keeps purged rows](backup-overwrite-before-undo.md) | fixed |
+| [A backup brought back the rows that an import had undone](backup-restores-undone-rows.md) | fixed |
+| [Rows survived a purge during their import](import-concurrent-purge.md) | fixed |
+| [An import counts a restored copy as present, and another import then deletes it](import-skips-restored-copy.md) | fixed |
+| [An import counted rows as present that another import then undid](import-skips-undone-rows.md) | fixed |
+| [A third node is refused by a follower with two addresses in `--join`](join-refused.md) | fixed |
+| [A node that lost its manifest does not rebuild a replica that fits on its disk](kept-log-blocks-rebuild.md) | open |
+| [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](known-pause-recovery.md) | open |
+| [The two largest chaos scenarios have not passed](large-scenarios-unproven.md) | open |
+| [Two old disks serve if one is a copy of the first learner](learner-copy-votes.md) | fixed |
+| [The copy that a moved sole node left behind serves after its cluster has grown](left-behind-copy-serves.md) | fixed |
+| [`local start` times out after an upgrade and a reboot if the shards had not grown](local-long-list.md) | fixed |
+| [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](overlap-read-latency.md) | open |
+| [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | open |
+| [Point deletes of a few large rows free no space](point-delete-reclamation.md) | open |
+| [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
+| [Several endpoints that are cut off from their peers use up a Python call's timeout](python-isolated-endpoints.md) | open |
+| [During an upgrade from `128b67c`, `import` restores point-deleted rows](mixed-import-restores-deleted.md) | fixed |
+| [`import --overwrite` restores a point-deleted row if its key was written again](overwrite-restores-deleted.md) | fixed |
+| [The Python client reports a named purge as refused although its name keeps the cutoff](python-refusal-keeps-claim.md) | fixed |
+| [An election on slow disks sometimes takes longer than its syncs explain](slow-disk-election.md) | open |
+| [Followers that fell behind on full disks cannot take part in a failover](spent-followers-block-failover.md) | open |
+| [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](split-blocks-full-follower.md) | open |
+| [A shard's bound keeps the key of an erased row](split-key-outlives-erasure.md) | open |
+| [A node that cannot reach the directory enforces old roles without a time limit](stale-roles-without-directory.md) | fixed |
+| [A node cannot start on a disk without a free byte](start-needs-free-space.md) | open |
+| [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | open |
+| [Two old disks and a founder that missed a growth serve as a cluster of three](three-founders-serve.md) | fixed |
+| [A dead node that never held a replica delays every receipt](unrelated-failure-delays-erasure.md) | open |
+| [A bad sector under a read, a snapshot or a precondition stops the node](bad-sector-exit.md) | partly fixed |
+| [The checker can miss a lost row, and does not check failed preconditions](checker-unknown-outcomes.md) | partly fixed |
+| [Clocks that stay ahead on most nodes shorten the history for good](clock-step-shortens-history.md) | outside the fault model |
+| [A purge among very compressible rows frees no space](compressible-rows-hide-garbage.md) | partly fixed |
+| [A split's child kept its corrupt parent from recovering](corrupt-child-blocks-recover.md) | fixed |
+| [Disks from when a cluster had one or two nodes served again after it had grown](former-sole-voter-serves.md) | fixed |
+| [Many forwarded reads of large rows exceed the memory limit](forwarded-read-memory.md) | partly fixed |
+| [A latest scan of several shards fails while a majority's disks take no log entries](full-disk-first-page.md) | partly fixed |
+| [Erasure ignored a stopped node whose registration a recovery had given up](given-up-registration-ignored.md) | fixed |
+| [Import restores rows whose deletion left no trace in the cluster](import-restores-deleted-rows.md) | partly fixed |
+| [A shard stayed in the joint configuration of a finished move, and recover did not help](joint-configuration-stall.md) | fixed |
+| [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](kept-log-delays-erasure.md) | partly fixed |
+| [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](kept-log-rewrite-memory.md) | partly fixed |
+| [The largest cross-shard batch of small keys takes a node beyond its memory](known-batch-memory.md) | partly fixed |
+| [A node served the log of another cluster](known-foreign-file.md) | partly fixed |
+| [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | partly fixed |
+| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | partly fixed |
+| [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
+| [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
+| [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
+| [A forked Python process cannot use a client](python-fork-unusable.md) | partly fixed |
+| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | partly fixed |
+| [Replicas of two recoveries that did not know each other waited for the operator](recovery-conflict-unresolved.md) | fixed |
+| [The exhaustive check of rejoin omits some paths](rejoin-check-bounds.md) | partly fixed |
+| [A machine that is restored with its memory passes for a paused one](restored-machine-memory.md) | outside the fault model |
+| [A purge of large rows with many versions passed the size limit](size-limit-overwritten-rows.md) | fixed |
+| [Equally slow tables make leaderships and `status` flap](slow-tables-flapping.md) | partly fixed |
+| [A snapshot needs disk space](snapshot-needs-disk-space.md) | partly fixed |
+| [A client that stalls within a large message delays every other large message by a second](stalled-message-delay.md) | partly fixed |
+| [One timestamp ahead of the clocks ends the ordering of a client's later writes](timestamp-ahead-hides-others.md) | fixed |
+| [An import's undo gave a finished import's rows new timestamps](undo-renews-finished-rows.md) | fixed |
+| [A live row that an import's undo restores survives a purge with an earlier cutoff](undo-renews-restored-rows.md) | fixed |
+| [A request without a fence can still take effect after its caller has gone](unfenced-sealed-purge.md) | fixed |
+| [Reads of a healthy shard fail while the home shard of a write across both has no quorum](known-blocked-reads.md) | unfixable |
+| [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](known-cutoff-timeout.md) | unfixable |
+| [`recover` with an old disk loses acknowledged writes](known-recover-old-disk.md) | outside the fault model |
+| [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
+| [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
+| [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |
+| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | unfixable |
+| [A request ID that is reused for another home shard applies again](reused-request-id.md) | outside the fault model |
+| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](seal-removal-unseals-tenant.md) | fixed |
+| [A receipt stays erased while a restored disk that never reported holds the rows](unreported-restored-disk.md) | unfixable |
+| [An abandoned purge with a seal removed the rows written since](abandoned-sealed-purge.md) | fixed |
+| [A named purge that was refused after an abort kept its name and cutoff](aborted-purge-keeps-name.md) | fixed |
+| [A file that was absent for one start erased the intact log](absent-file-erases-log.md) | fixed |
+| [An advertised address kept a trailing carriage return](advertise-whitespace.md) | fixed |
+| [After `recover`, the rerun of a half-lost purge answered "Already run" if its receipt was lost too](already-run-after-partial-loss.md) | fixed |
+| [No alert preceded the expiry of an authority](authority-expiry-metric.md) | fixed |
+| [A blocked standard error stopped the node](blocked-standard-error.md) | fixed |
+| [A hold or administration call took effect after its caller's revocation](call-after-revocation.md) | fixed |
+| [Close did not end calls on holds, seals and receipts](calls-after-close.md) | fixed |
+| [Reads that reached their deadline leaked the response budget](cancelled-read-leak.md) | fixed |
+| [A purge without a fence took effect after its half-closed stream was cancelled](cancelled-stream-purge.md) | fixed |
+| [The default `--memory` ignored `memory.high`](cgroup-memory-high.md) | fixed |
+| [`CheckPurge` contradicted `Write` for a named batch](check-purge-mutations.md) | fixed |
+| [The retries of a checkpoint spend the space for a node's next start](checkpoint-retries-fill-disk.md) | fixed |
+| [A node that returned after a recovery stopped at the next split](child-overlaps-widening-parent.md) | fixed |
+| [One recovery gave up a split and also recovered its child](child-survives-given-up-split.md) | fixed |
+| [Commands fixed their cutoff after dialling](cli-dial-cutoff.md) | fixed |
+| [After a `recover`, Go clients could freeze a shard's route](client-stuck-after-recover.md) | fixed |
+| [A node that started with its clock after the year 2157 hung once the clock was corrected](clock-after-2157.md) | fixed |
+| [A long round trip gave no clock reference](clock-round-trip.md) | fixed |
+| [The console shows old, missing or wrong information](console-false-reports.md) | fixed |
+| [The copy of a damaged log left no room to catch up](copy-fills-disk.md) | fixed |
+| [A corrupt child of a given-up split was never removed](corrupt-child-remains.md) | fixed |
+| [A corrupt replica is never rebuilt on a disk that cannot hold it twice](corrupt-rebuild-space.md) | fixed |
+| [An overdue receipt did not name the node that kept restarting](crash-loop-receipt.md) | fixed |
+| [Cutoffs waited behind the large writes of their connection](cutoff-behind-writes.md) | fixed |
+| [A damaged replica made an earlier recovery replace a later one](damaged-replica-changes-history.md) | fixed |
+| [`debug` commands failed on a read-only mount](debug-read-only-mount.md) | fixed |
+| [`debug table` passed corrupt filter blocks](debug-table-filters.md) | fixed |
+| [A decommission is accepted although the only spare node has no space](decommission-ignores-full.md) | fixed |
+| [`node decommission` succeeds while an unreachable node holds rows](decommission-returns-unerased.md) | fixed |
+| [An abandoned decommission started after its cancellation](delayed-decommission.md) | fixed |
+| [An abandoned drain, move or transfer undid a later one](delayed-drain-cancel.md) | fixed |
+| [A delayed creation restored a released hold](delayed-hold-create.md) | fixed |
+| [A delayed release removed a later legal hold](delayed-hold-release.md) | fixed |
+| [A delayed report makes a healthy node count as a restored disk](delayed-report-regression.md) | fixed |
+| [An abandoned assignment restored a revoked user](delayed-role-assign.md) | fixed |
+| [An abandoned change of the purge settings undid a later one](delayed-settings-change.md) | fixed |
+| [A refused change of seals or holds had been applied](denied-seal-applied.md) | fixed |
+| [A destroyed node's report is forgotten if its replacement joined earlier](destroyed-disk-forgotten.md) | fixed |
+| [A node forgot that it was declared destroyed](destroyed-state-unsaved.md) | fixed |
+| [Declaring a disk destroyed ended the alert for its missing replicas](destroyed-voter-metric.md) | fixed |
+| [A destroyed node stayed a voter of a small cluster for good](destroyed-voter-remains.md) | fixed |
+| [A volume that was detached from a running node cost it its log](detached-volume-erases-log.md) | fixed |
+| [A direct read ignored replica_node_id](direct-replica-ignored.md) | fixed |
+| [`node drain` and `status` count a voter whose disk takes no log entries](drain-counts-full-disk.md) | fixed |
+| [Readiness and drains counted a missing replica as healthy](drain-missing-replica.md) | fixed |
+| [A snapshot from before a recovery replaced a kept log](earlier-epoch-replaces-kept-log.md) | fixed |
+| [An empty `value_hex` replaced a line's value by nothing](empty-hex-drops-value.md) | fixed |
+| [One start with an unmounted volume erased the log](empty-tables-erases-log.md) | fixed |
+| [A node with two empty volumes recorded no loss](empty-volumes-undetected.md) | fixed |
+| [One kill in the election that raises an epoch left nodes unready, or a shard unavailable](epoch-election-kill.md) | fixed |
+| [One wrong clock let an earlier recovery replace a later one](epoch-wrong-clock.md) | fixed |
+| [A neighbor's hold copied the keys of purged rows into the directory](erased-key-in-directory.md) | fixed |
+| [A lookup that overlapped a receipt's expiry reported a later time of erasure](erased-time-at-expiry.md) | fixed |
+| [The time of erasure ignores a restored disk](erased-timestamp-restored.md) | fixed |
+| [A damaged table removes the erasure lag, and ends its alert](erasure-alert-absent.md) | fixed |
+| [The time of erasure moves past the deadline after an outage](erasure-time-regression.md) | fixed |
+| [An export to a closed pipe kept its hold](export-closed-pipe.md) | fixed |
+| [A failed resume corrupted a running export](export-concurrent-resume.md) | fixed |
+| [A power loss could remove a finished export](export-directory-unsynced.md) | fixed |
+| [An export lost its hold with its one endpoint](export-hold-one-endpoint.md) | fixed |
+| [A running export recreated its released hold](export-recreates-hold.md) | fixed |
+| [A silent leader misdated an export](export-silent-leader.md) | fixed |
+| [A simulated fault outlasted the end of the faults](extension-outlasts-faults.md) | fixed |
+| [Three wrong clocks of a large cluster set a restarted node's time](first-clocks-of-large-cluster.md) | fixed |
+| [The first `recover` failed after one of two nodes had rebooted](first-recover-fails.md) | fixed |
+| [A cluster of five shrank to four voters](five-nodes-shrink.md) | fixed |
+| [Five new voters became four if the directory's leader was lost at once](five-voters-shrink-early.md) | fixed |
+| [Five voters became four after an address was reused](five-voters-shrink.md) | fixed |
+| [A node exits if another program fills its disk](foreign-full-disk-exit.md) | fixed |
+| [A repaired or restored node forgot its removed replicas](forgotten-replica-removal.md) | fixed |
+| [The simulation expected a former sole voter to start on an old disk by itself](former-sole-voter-restored.md) | fixed |
+| [The Go client stopped forwarding through its endpoint while a shard had a learner](forwarding-stops-during-move.md) | fixed |
+| [Point deletes on full disks pause the applies, and then nothing can free space](full-disk-apply-pause.md) | fixed |
+| [A full leader hands over although no quorum has space, and latest reads stop](full-disk-handover.md) | fixed |
+| [A node could not start if its manifest was larger than its free space](full-disk-manifest-restart.md) | fixed |
+| [Point deletes on a full disk make followers exit, and they cannot start again](full-disk-node-exit.md) | fixed |
+| [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](full-leader-blocks-scans.md) | fixed |
+| [A full leader spends the space for its next start, and then cannot start](full-leader-cannot-restart.md) | fixed |
+| [Rewrites that could not fit kept a full disk full](futile-rewrites-keep-disk-full.md) | fixed |
+| [A voter that a given-up move had erased was not rebuilt](given-up-move-erased-voter.md) | fixed |
+| [A catalog of a given-up history refused a voter of the recovered shard](given-up-removal-trusted.md) | fixed |
+| [Tokens that a recovery gave up refused later drains and transfers](given-up-tokens.md) | fixed |
+| [A large Go batch got a late cutoff](go-late-cutoff.md) | fixed |
+| [A gRPC purge at a paused node got a late cutoff](grpc-paused-cutoff.md) | fixed |
+| [A queued gRPC purge got a late cutoff](grpc-queued-cutoff.md) | fixed |
+| [The claim of a named purge expires before its receipt](held-claim-expired.md) | fixed |
+| [A flush of a held shard lowers the watermark of every key](held-flush-regression.md) | fixed |
+| [A hold loses the receipt and name of a purge whose shard was ahead of the directory](held-name-expired.md) | fixed |
+| [After the history is raised, no shard evicts the stored results of writes](history-raise-results.md) | fixed |
+| [A hold that was refused at the size limit stayed pending](hold-limit-pending.md) | fixed |
+| [One tenant's holds blocked every export and legal hold](hold-quota-exhaustion.md) | fixed |
+| [Any user could starve holds, exports and revocations](hold-release-contention.md) | fixed |
+| [hold release ended a hold after it had reported a failure](hold-release-reported-unapplied.md) | fixed |
+| [Holds let a tenant create shards without limit](hold-shard-count.md) | fixed |
+| [Holds on 32 channels made the cluster refuse every purge of their tenant](holds-exceed-shard-limit.md) | fixed |
+| [Commands used HTTPS_PROXY](https-proxy.md) | fixed |
+| [A leader whose tables device hangs keeps its shard, and gets fail](hung-tables-reads.md) | fixed |
+| [An export of an idle span was misdated](idle-export-timestamp.md) | fixed |
+| [The recipe for a consistent export could read the past](idle-read-timestamp.md) | fixed |
+| [A Rejoin that a Current replica applied was not stored on an idle shard](idle-rejoin-unstored.md) | fixed |
+| [An import's error for a bad line omitted the rows that a seal had refused](import-bad-line-hides-seal.md) | fixed |
+| [A stalled import restored rows whose receipt had expired](import-expired-receipt.md) | fixed |
+| [An import stopped with an unknown outcome after one leader failure](import-fails-after-failover.md) | fixed |
+| [Import dropped new rows of a file without a header](import-headerless-dropped.md) | fixed |
+| [A full temporary disk left a chunk out of the undo](import-journal-full.md) | fixed |
+| [An import restored the rows of a purge that was resolved below the read threshold](import-late-purge.md) | fixed |
+| [An import that failed in an outage left purged rows](import-outage-keeps-purged.md) | fixed |
+| [Undoing an import's write deleted a live row](import-overwrite-deletes-live.md) | fixed |
+| [An import counted undone rows of a repeated key as imported](import-repeated-key-count.md) | fixed |
+| [A row that an import restored survived a second purge](import-restore-survives-purge.md) | fixed |
+| [Import restored rows that a point delete had removed](import-restores-point-deleted.md) | fixed |
+| [An import offered to skip rows that it had removed](import-resume-drops-rows.md) | fixed |
+| [An import offered to skip rows that a seal had refused](import-skip-rows-hides-sealed.md) | fixed |
+| [One sealed tenant stopped an import](import-stops-at-seal.md) | fixed |
+| [Two overlapping imports kept each other's purged rows](import-two-runs-restore-purged.md) | fixed |
+| [A seal or a short history stopped an import's undo](import-undo-stops-at-seal.md) | fixed |
+| [The undo's own writes could time out unnoticed](import-undo-unknown-outcome.md) | fixed |
+| [Timed-out writes of an import escaped its undo](import-unknown-writes-survive.md) | fixed |
+| [One crash right after `init` stopped the new cluster](init-one-founder.md) | fixed |
+| [A command that waited for standard input ignored its first signal](interrupt-at-prompt-ignored.md) | fixed |
+| [Ctrl-C on a pipeline sometimes committed the input read so far](interrupted-pipeline-applies-half.md) | fixed |
+| [Commands stayed on an endpoint that was cut off from its peers](isolated-endpoint-commands.md) | fixed |
+| [A founder without `--join` bypassed the guard for short lists](join-guard-bypassed.md) | fixed |
+| [One shard's snapshot removed the kept files of all shards](kept-files-removed-for-another-shard.md) | fixed |
+| [A large log truncated the kept log of a corrupt replica](kept-log-truncated-for-size.md) | fixed |
+| [A recovery that lost nothing marked acknowledged purges `given_up`](kept-purges-given-up.md) | fixed |
+| [One cut link between a leader and a follower stops erasure](known-cut-link.md) | fixed |
+| [A paused node that resumed after its copy had served lost a write](known-duplicate-directory.md) | fixed |
+| [Ambiguous flags and variables ran the wrong purge](known-flag-handling.md) | fixed |
+| [A failed change of seals, or purge with a seal, was partly applied](known-partial-seal.md) | fixed |
+| [Emptied founders created a second cluster](known-second-cluster.md) | fixed |
+| [The rerun of a named batch with many puts never got its result](large-named-rerun-timeout.md) | fixed |
+| [After a recovery, placement allocated memory for every skipped node ID](large-node-id-memory.md) | fixed |
+| [On a small disk, puts are refused before the disk alert fires](late-disk-alert.md) | fixed |
+| [Just after a split, a purge passed the size limit](limit-after-split.md) | fixed |
+| [A replica that was behind let a purge pass the size limit](limit-stale-replica.md) | fixed |
+| [After a recovery, a tenant's routes contain a key of another tenant](lineage-reveals-keys.md) | fixed |
+| [A search of purges read far more receipts than its page holds](list-purges-memory.md) | fixed |
+| [A local cluster that `b80e273` had grown did not start after a reboot](local-short-list.md) | fixed |
+| [`local start` failed after a decommission](local-start-decommissioned.md) | fixed |
+| [A local cluster that had used `--recovery-timeout` could not start](local-upgrade-stored-setting.md) | fixed |
+| [An old manifest with an earlier replica dropped the newer log, and recorded no loss](manifest-earlier-replica.md) | fixed |
+| [Two wrong clocks moved the timestamps ahead for good](minority-clocks.md) | fixed |
+| [Without the directory, a restarted voter refused the child of a split that it had missed](missed-child-directory.md) | fixed |
+| [A three-node cluster with one node down stops serving when a second restarts](missing-clock-reference.md) | fixed |
+| [A running node did not notice that its tables were gone](missing-table-undetected.md) | fixed |
+| [A move stops a shard whose leader's tables volume is stalled](move-on-stalled-tables.md) | fixed |
+| [The Go client lost a shard whose replicas had all moved](moved-shard-route.md) | fixed |
+| [The rerun of a named batch was refused after a tie](named-rerun-tie.md) | fixed |
+| [One tenant's purges block another tenant's purge of over 16 spans](neighbor-blocks-large-purge.md) | fixed |
+| [Nodes did not find each other after every address changed](new-addresses-start-order.md) | fixed |
+| [A receipt said `erased` while a running node that had joined between two recoveries held the rows](node-between-recoveries.md) | fixed |
+| [The Node.js example sent a purge with a seal without a fence](node-example-unfenced-seal.md) | fixed |
+| [An isolated endpoint failed every purge of the Node.js example](node-isolated-endpoint.md) | fixed |
+| [The Node.js example fixed its cutoff seconds late](node-late-cutoff.md) | fixed |
+| [A Node.js purge with the default cutoff succeeded under the name of a retention purge](node-named-rerun.md) | fixed |
+| [The Node.js example wrote to another cluster](node-other-cluster.md) | fixed |
+| [The Node.js example repeated a batch above 17 MiB, and reported an unknown outcome](node-oversized-batch.md) | fixed |
+| [The Node.js example kept failing after a long outage had ended](node-reconnect-backoff.md) | fixed |
+| [The Node.js example decoded string keys as base64](node-string-bounds.md) | fixed |
+| [A former leader of the directory expired names by an old retention](old-retention-expires-names.md) | fixed |
+| [One flipped bit kept a node on a tight disk down](one-bit-refuses-start.md) | fixed |
+| [A limit of 1,024 open files ends the cluster](open-file-limit.md) | fixed |
+| [Overdue log segments are released one at a time](overdue-segments-released-singly.md) | fixed |
+| [Overload freed the name of a purge whose outcome was unknown](overload-frees-unknown-name.md) | fixed |
+| [A named purge that failed as overloaded kept its name's cutoff](overloaded-purge-keeps-name.md) | fixed |
+| [An abandoned transfer logs an entry that no follower can receive](oversized-log-entry.md) | fixed |
+| [A deposed leader kept an overwritten Rejoin](overwritten-rejoin-retained.md) | fixed |
+| [Connections without a certificate made a TLS node exit](peer-prefix-descriptors.md) | fixed |
+| [A pending sequence applied again with another ID timestamp](pending-sequence-reuse.md) | fixed |
+| [Calls for an unavailable shard delayed those for healthy shards](permit-starvation.md) | fixed |
+| [A reused buffer widened a prefix span](prefix-span-aliasing.md) | fixed |
+| [A shard without a quorum delayed the erasure of other shards' rows](prepared-write-delays-erasure.md) | fixed |
+| [The short `promotion` scenario failed by chance](promotion-test-race.md) | fixed |
+| [A paused node stalled calls on seals, holds and receipts](purge-call-paused-node.md) | fixed |
+| [The Go client sent holds and seals to another cluster](purge-calls-other-cluster.md) | fixed |
+| [A purge name in the form of a purge ID reported the erasure of another purge](purge-name-read-as-id.md) | fixed |
+| [purge wait gave up if it started during an outage](purge-wait-outage.md) | fixed |
+| [After a certificate renewal, an idle Python client's purge failed at once](python-cutoff-after-renewal.md) | fixed |
+| [With TLS, the Python client could not use an endpoint of the form `dns:///host:port`](python-endpoint-scheme.md) | fixed |
+| [Bad Python arguments raised foreign errors](python-foreign-errors.md) | fixed |
+| [The Python client refused an intermediate authority in `ca.crt`](python-intermediate-authority.md) | fixed |
+| [A Python purge of many spans got a late cutoff](python-late-cutoff.md) | fixed |
+| [Python's retention call failed for a cutoff before 2020](python-long-retention.md) | fixed |
+| [The Python client kept a silent connection](python-silent-connection.md) | fixed |
+| [Four silent endpoints in a row used up a Python call's timeout](python-silent-endpoints.md) | fixed |
+| [The Python client never finished a slow call if it had many endpoints](python-slow-call-repeated.md) | fixed |
+| [A Python call failed on a link with a round trip of over 4 s](python-slow-link.md) | fixed |
+| [An applied Python write raised TypeError](python-type-error.md) | fixed |
+| [An overdue receipt named every node, although only one kept restarting](receipt-blames-every-node.md) | fixed |
+| [A receipt said erased while a row that its batch had deleted by key was readable](receipt-omits-point-deletes.md) | fixed |
+| [An old node ran a purge that its client had only claimed](old-node-ignores-claim.md) | fixed |
+| [Concurrent runs that were all refused left their name claimed](refused-runs-keep-name.md) | fixed |
+| [A named purge with a seal was reported as denied although it could hold its name](denied-sealed-purge-keeps-name.md) | fixed |
+| [A receipt omitted the hold that delayed it](receipt-omits-hold.md) | fixed |
+| [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](recover-named-purge-not-repeated.md) | fixed |
+| [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](recover-replica-diverges.md) | fixed |
+| [A returning replica overwrote a recovered shard with its snapshot](recover-snapshot-overwrite.md) | fixed |
+| [Nodes kept the directory's records that a recovery had given up](recover-stale-roles.md) | fixed |
+| [A recovery's empty entry gave up committed entries without a new epoch](recovery-empty-entry.md) | fixed |
+| [Two refused drains left the node draining](refused-drain-applied.md) | fixed |
+| [A refused purge kept its name and cutoff](refused-name-claim.md) | fixed |
+| [A refused purge had sealed its spans](refused-purge-seals.md) | fixed |
+| [A refused rerun by the same client freed an interrupted purge's name](refused-rerun-frees-name.md) | fixed |
+| [After a restart, the rows of a released hold stayed readable past their deadline](release-after-restart.md) | fixed |
+| [Purges with a seal starve a removal, which then blocks every creation in its span](removal-starved-by-sealing-purges.md) | fixed |
+| [Two full or stopped nodes leave a shard unrepaired beside a free node](repair-blocked-by-copysets.md) | fixed |
+| [One cut link between the directory's leader and a shard's leader blocks that shard's repair](repair-order-unrelayed.md) | fixed |
+| [Every change of the directory's leader restarts the repair delay](repair-timer-reset.md) | fixed |
+| [The replacement of a conflicting recovery was lost if every node restarted](replacement-lost-at-restart.md) | fixed |
+| [A shard refuses all writes after many clients had clocks that were ahead](request-threshold-ahead.md) | fixed |
+| [`purge wait --require-empty` reported a read error as rows](require-empty-error.md) | fixed |
+| [The failed rerun of a named purge reported a cutoff that it did not use](rerun-hint-later-cutoff.md) | fixed |
+| [The rerun of a named purge with an unknown outcome took a later cutoff](rerun-later-cutoff.md) | fixed |
+| [A restart between the snapshots of a parent and its child made the child Unproven](restart-between-split-snapshots.md) | fixed |
+| [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](restart-forgets-corruption.md) | fixed |
+| [The restart before a growth from two nodes to three stopped the cluster](restart-needs-recover.md) | fixed |
+| [The directory refused every report of a machine that was restored with its memory](restored-memory-reports-refused.md) | fixed |
+| [Manifests that returned after later checkpoints lost acknowledged writes](returned-manifest-after-checkpoint.md) | fixed |
+| [A first segment that was put back hid the rest of the log](returned-segment-hides-log.md) | fixed |
+| [A node that returned without replicas caused a split](returning-node-split.md) | fixed |
+| [The simulation took a rewritten log for an unsynced one](rewritten-log-looked-unsynced.md) | fixed |
+| [A repeated `role delete` reported a missing role that a node could still honor](role-delete-repeat.md) | fixed |
+| [An escaped path skipped the role check, and monitors could list nodes](role-level-mismatch.md) | fixed |
+| [`role list` printed old roles without a warning](role-list-unconfirmed.md) | fixed |
+| [Roles of 100 KB stopped the cluster](role-policy-expansion.md) | fixed |
+| [A route refresh deadlocked the Go client](route-refresh-deadlock.md) | fixed |
+| [After a `recover`, a Go client whose user lost `monitor` accepted no further route](routes-frozen-without-monitor.md) | fixed |
+| [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](scan-cache-thrashing.md) | fixed |
+| [Short scenarios failed when the disk stalled during a cutoff](scenario-cutoff-timeout.md) | fixed |
+| [A neighbor's removals of seals starved every purge with a seal](seal-fence-starvation.md) | fixed |
+| [A contended change of seals timed out](seal-retry-livelock.md) | fixed |
+| [The clients accepted a server that was no node](server-name-unchecked.md) | fixed |
+| [A node on a tight disk ignored the log that it had set aside](set-aside-no-room.md) | fixed |
+| [Erasure waited while several links were cut and no voter reached all replicas](several-cut-links.md) | fixed |
+| [A purge passed `--max-shards` on a node that had missed a split](shard-limit-old-routes.md) | fixed |
+| [Shards kept two voters under a leader with two addresses in `--join`](shards-stay-at-two.md) | fixed |
+| [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](shared-corrupt-table-rebuild.md) | fixed |
+| [One start with a short or old manifest erased the intact tables](short-manifest-erases-tables.md) | fixed |
+| [Purges of 500 short spans took every node to three times its memory](short-spans-exceed-memory.md) | fixed |
+| [Two checks of the simulation are weaker than their promises](simulation-loosened-checks.md) | fixed |
+| [A purge of large, very compressible values passed the size limit](size-limit-compressible.md) | fixed |
+| [A purge far above the size limit was accepted](size-limit-missed.md) | fixed |
+| [A restarted node that missed a split could not vote for the child](skipped-split-unproven.md) | fixed |
+| [A call on receipts or holds that needed over 5 s never succeeded](slow-receipt-call.md) | fixed |
+| [The Go client repeats a call whose response is slow, until its deadline](slow-response-repeated.md) | fixed |
+| [Snapshots of large values overflow the send queue, and restart for ever](snapshot-queue-livelock.md) | fixed |
+| [Snapshots of large values time each other out at a low rate limit](snapshot-timeout-livelock.md) | fixed |
+| [`recover` succeeded although no node had the directory](sole-node-directory-table.md) | fixed |
+| [The only copy of a shard was deleted for a corrupt manifest](sole-node-manifest.md) | fixed |
+| [One wrong clock, on a node without replicas, made `--written-before` remove younger rows](spare-node-clock.md) | fixed |
+| [A process crash just after a split's manifest record made the child Unproven](split-crash-unproven.md) | fixed |
+| [A file of split keys with spaces was refused](split-keys-trailing-space.md) | fixed |
+| [A shard that splits while its leader's tables volume is stalled stays down](split-on-stalled-tables.md) | fixed |
+| [A change of holds through an outdated node restored the old `--history`](stale-history.md) | fixed |
+| [A deposed directory leader listed old holds](stale-hold-list.md) | fixed |
+| [After earlier link faults have healed, one cut link aborts every cross-shard write](stale-relay-bypass.md) | fixed |
+| [A leader whose tables volume stalls keeps its leaderships](stalled-tables.md) | fixed |
+| [Status left the directory out of its verdict](status-ignores-directory.md) | fixed |
+| [A founder that was restarted just after it became ready needed `recover`](stop-after-ready.md) | fixed |
+| [A purge on a stream without credit got a late cutoff](stream-credit-cutoff.md) | fixed |
+| [A repair never ended if its target's disk filled or stalled](stuck-learner.md) | fixed |
+| [A new table took the name of an absent one](table-number-reuse.md) | fixed |
+| [A tenant could not import a file without a header](tenant-import-denied.md) | fixed |
+| [Status asked for nodes that were running instead of naming their loss](three-manifests-status.md) | fixed |
+| [`if_timestamp` passes against the winner of a tie](tie-lost-update.md) | fixed |
+| [A quoted tuple element merged keys that are not UTF-8](tuple-invalid-text.md) | fixed |
+| [Large unary requests were buffered without limit](unary-receive-memory.md) | fixed |
+| [No critical alert fired for a shard with three full disks](unavailable-no-alert.md) | fixed |
+| [An import's undo deleted the rows of a finished import](undo-deletes-finished-import.md) | fixed |
+| [An import's undo outlasted the history](undo-outlasts-history.md) | fixed |
+| [An import repeated its undo for every retention purge](undo-repeats-for-retention.md) | fixed |
+| [Unknown protobuf fields bypassed the write limits](unknown-field-amplification.md) | fixed |
+| [An acknowledged purge is reported as not committed](unpublished-receipt-denied.md) | fixed |
+| [Unread responses outside KeyValue had no budget](unread-version-pages.md) | fixed |
+| [A node that lost its manifest held a removed replica before the directory recorded the removal](unrecorded-replica-removal.md) | fixed |
+| [An export of release 0.1.0 could not be resumed](upgrade-export-resume.md) | fixed |
+| [An upgrade during a split left the new shard Unproven](upgrade-split-unproven.md) | fixed |
+| [After the upgrade, a corrupt log stopped the node for good](upgraded-log-corruption.md) | fixed |
+| [A replica that release 0.1.0 moved away was erased without its logged split](upgraded-split-erased.md) | fixed |
+| [The usage of a span with 200 versions was not exact](usage-inexact-estimate.md) | fixed |
+| [An estimate that found a corrupt block started no rebuild](usage-unreported-corruption.md) | fixed |
+| [`verify` stopped a node that could not open a table](verify-open-error-exit.md) | fixed |
+| [`verify` passed on corrupt tables whose blocks were in the cache](verify-reads-cache.md) | fixed |
+| [Abandoned version scans blocked all purges for minutes](version-scan-backlog.md) | fixed |
+| [A put that waited for a purge with a seal was logged at each retry](waiting-put-logged-again.md) | fixed |
+| [Nested holds stop the cluster's watermark](watermark-limit-stall.md) | fixed |
+| [A scan with written_after pays for point-deleted rows every time](written-after-latency.md) | fixed |
+| [A zero timestamp dropped its precondition](zero-timestamp-precondition.md) | fixed |
+| [A decommission while its zone's other nodes restart puts three voters in one zone](zone-majority-placement.md) | fixed |
+| [A long first round trip lets a wrong clock move the reference ahead](long-round-trip-clock.md) | fixed |
+| [The console and the erasure metric pass over a given-up purge](given-up-purge-shown-erased.md) | fixed |
+| [A quorum of three voters waits for a third clock](three-voters-lack-clocks.md) | fixed |
+| [The Go client's bypass of a former leader never expires](client-old-bypass.md) | refuted |
+| [An edit between a purge's cutoff and its commit survives the purge](edit-survives-purge.md) | refuted |
+| [An import keeps the rows of a purge whose cutoff precedes the export](import-early-cutoff-survives.md) | refuted |
+| [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](returned-cutoff-refused.md) | refuted |
