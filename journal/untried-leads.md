@@ -8,7 +8,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Lead | Where |
 |---|---|
 | A predecessor's `MANIFEST` is put back alone on a member of the successor. The markers detect only whole volumes. | `store/offline/` |
-| The erased repetition of a given-up purge is undone, and the console counts that purge again only after a restart. | `server/backend/given_up_purges.go` |
+| The erased repetition of a given-up purge is undone, and the console counts that purge again only after a restart. | `server/admin/given_up_purges.go` |
 
 ## Could crash, hang or break another promise
 
