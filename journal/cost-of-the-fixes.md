@@ -56,4 +56,5 @@ The virtual CPUs waited 349 and 217 s for their host in the first pair, and at m
 | | Rows/s | 62,770; 111,012; 108,132 | 85,190; 111,623; 106,862 |
 | | Write p99, ms | 59.9; 29.3; 23.7 | 41.0; 23.3; 23.3 |
 
-The difference is within the variation between runs. Mutual TLS, where historical reads and purges take another round trip, was not measured.
+With the later fixes and the package splits (`8103646`), `saturated` gave 26,990, 29,166 and 29,381 rows/s per core, against 21,473, 27,705 and 28,411.
+The differences are within the variation between runs. Mutual TLS, where historical reads and purges take another round trip, was not measured.

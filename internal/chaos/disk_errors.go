@@ -181,7 +181,7 @@ func runThreeCorruptDisks(harness *Harness) {
 	if output, err := harness.RunCommand("", "recover", "--yes"); !strings.Contains(output, "known to have lost data") {
 		harness.ReportFailure("recover ended with %v, and does not name the loss: %s", err, output)
 	}
-	harness.expectProbe("on every disk")
+	harness.expectProbeInSuccessor("on every disk")
 }
 
 func runCorruptLog(harness *Harness) {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -32,6 +33,20 @@ func (harness *Harness) putProbe(value string) {
 
 func (harness *Harness) expectProbe(expected string) {
 	result, err := harness.Client.Get(harness.Context, probeKey, client.ReadOptions{})
+	harness.checkProbe(expected, result, err)
+}
+
+// expectProbeInSuccessor is expectProbe after a recovery. If the client has not met the successor yet, exactly one call fails.
+func (harness *Harness) expectProbeInSuccessor(expected string) {
+	result, err := harness.Client.Get(harness.Context, probeKey, client.ReadOptions{})
+	if errors.Is(err, client.ErrClusterReplaced) {
+		harness.expectProbe(expected)
+	} else {
+		harness.checkProbe(expected, result, err)
+	}
+}
+
+func (harness *Harness) checkProbe(expected string, result client.GetResult, err error) {
 	harness.RequireNoError(err, "get the probe")
 	if actual := string(result.Row.Value); actual != expected {
 		harness.ReportFailure("the probe is %q, expected %q", actual, expected)
@@ -135,7 +150,7 @@ func runOldDisk(harness *Harness) {
 	if output, err := harness.RunCommand("", "recover", "--yes"); err != nil {
 		harness.Abort("recover failed: %v: %s", err, output)
 	}
-	harness.expectProbe("before the reboot")
+	harness.expectProbeInSuccessor("before the reboot")
 
 	harness.PrintProgress("replacing the two disks that the successor excludes")
 	harness.replaceDisks(missing...)
