@@ -311,14 +311,18 @@ func (cluster *Cluster) reservePort(port int) bool {
 }
 
 func checkPortIsFree(port int) error {
-	// A child that is forked meanwhile would keep listening until its exec, and the node could then not bind the port.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", formatAddress(port))
+	// The socket only binds. A child that is forked meanwhile would keep a listener open until its exec, and block the node's bind.
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer syscall.Close(socket)
+	err = errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}))
+	if err != nil {
+		return fmt.Errorf("listen tcp %s: bind: %w", formatAddress(port), err)
+	}
+	return nil
 }
 
 // GetEndpoints returns the address of every node.
