@@ -78,8 +78,15 @@ With syncs of up to 2 s on one voter, the longest of 40 failovers fell from 1,43
 
 A node failed once with `address already in use` on a reserved port, during a scheduler delay of 200 ms. The check that a port is free listens on it briefly. A process that
 another test forks at that moment inherits the listener until its `exec`. A loop of checks beside forks reproduced that in 10 of 10 runs, and in none of 25 once the check held `syscall.ForkLock`.
+It later failed once even so, at the process's first fork; the guess is that Go's probe for pidfd support forks without that lock. The check now only binds, which blocks no later
+bind with `SO_REUSEADDR`, and passed 300 of 300 fresh processes.
 
 ## The first call after a recovery
 
 `three-corrupt-disks` failed once on two cores. Its first read after `recover` assumed that the idle client had already reconnected and met the successor. Otherwise that read
 fails with `ErrClusterReplaced`, as documented. It and `old-disk` now permit that one error, and still check the value of every read that succeeds.
+
+## A disk that refilled too slowly
+
+`full-disk` failed once under the race detector, with 41 of 128 MiB free after its wait of two minutes. The log and compactions release space after the first refusal,
+and the wait made one put of 256 KiB for each run of `status`, so its outcome depended on that command's speed. It now fills the disks again before each run.

@@ -251,7 +251,12 @@ func runFullDisk(harness *Harness) {
 	}
 
 	harness.WaitUntil("status names the refused puts", recoveryTimeout, func() error {
-		_ = putFiller() // It takes the space that the log has released since.
+		// The log and compactions may have released much space since the first refusal.
+		for acceptedBytes := int64(0); putFiller() == nil; acceptedBytes += int64(len(value)) {
+			if acceptedBytes > capacityBytes {
+				harness.Abort("another %d bytes were accepted, above the capacity of %d bytes", acceptedBytes, capacityBytes)
+			}
+		}
 		if output, err := harness.RunCommand("", "status"); !strings.HasPrefix(output, "DEGRADED") || !strings.Contains(output, "is full") {
 			return errors.Join(fmt.Errorf("status prints %q", output), err)
 		}
