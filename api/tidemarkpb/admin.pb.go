@@ -1380,8 +1380,9 @@ func (x *CreateClusterResponse) GetClusterId() uint64 {
 
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller's peer protocol version. Any other than the node's own is refused.
-	ProtocolVersion uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The caller's highest and lowest peer protocol version. A node without one in that range refuses. Zero as the lowest means the highest.
+	ProtocolVersion    uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	MinProtocolVersion uint32 `protobuf:"varint,6,opt,name=min_protocol_version,json=minProtocolVersion,proto3" json:"min_protocol_version,omitempty"`
 	// The caller's address, if it belongs to a cluster.
 	MemberAddress string `protobuf:"bytes,2,opt,name=member_address,json=memberAddress,proto3" json:"member_address,omitempty"`
 	// The caller is about to name the node as a founder, so the token must be durable.
@@ -1430,6 +1431,13 @@ func (x *ProbeRequest) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *ProbeRequest) GetMinProtocolVersion() uint32 {
+	if x != nil {
+		return x.MinProtocolVersion
+	}
+	return 0
+}
+
 func (x *ProbeRequest) GetMemberAddress() string {
 	if x != nil {
 		return x.MemberAddress
@@ -1469,9 +1477,13 @@ type ProbeResponse struct {
 	// Zero until the node belongs to a cluster.
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The cluster's founding record, if this node is one of its founders.
-	Founding        []byte `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
-	NodeId          uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	ProtocolVersion uint32 `protobuf:"varint,8,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Founding []byte `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	NodeId   uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in ProbeRequest.
+	ProtocolVersion    uint32 `protobuf:"varint,8,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	MinProtocolVersion uint32 `protobuf:"varint,11,opt,name=min_protocol_version,json=minProtocolVersion,proto3" json:"min_protocol_version,omitempty"`
+	// The highest cluster version that the node supports.
+	MaxVersion uint32 `protobuf:"varint,12,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// Why a node without a cluster may not found one, or empty.
 	FoundingRefusal string `protobuf:"bytes,9,opt,name=founding_refusal,json=foundingRefusal,proto3" json:"founding_refusal,omitempty"`
 	// The addresses of the members that have sent this process a probe with its cluster_id, by node ID.
@@ -1564,6 +1576,20 @@ func (x *ProbeResponse) GetNodeId() uint32 {
 func (x *ProbeResponse) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetMinProtocolVersion() uint32 {
+	if x != nil {
+		return x.MinProtocolVersion
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
 	}
 	return 0
 }
@@ -1842,14 +1868,15 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\tR\x06tokens\"6\n" +
 	"\x15CreateClusterResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xbb\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xed\x01\n" +
 	"\fProbeRequest\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x14min_protocol_version\x18\x06 \x01(\rR\x12minProtocolVersion\x12%\n" +
 	"\x0emember_address\x18\x02 \x01(\tR\rmemberAddress\x12!\n" +
 	"\fstores_token\x18\x03 \x01(\bR\vstoresToken\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x05 \x01(\rR\x06nodeId\"\xe7\x03\n" +
+	"\anode_id\x18\x05 \x01(\rR\x06nodeId\"\xba\x04\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1859,7 +1886,10 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bfounding\x18\x06 \x01(\fR\bfounding\x12\x17\n" +
 	"\anode_id\x18\a \x01(\rR\x06nodeId\x12)\n" +
-	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\x12)\n" +
+	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x14min_protocol_version\x18\v \x01(\rR\x12minProtocolVersion\x12\x1f\n" +
+	"\vmax_version\x18\f \x01(\rR\n" +
+	"maxVersion\x12)\n" +
 	"\x10founding_refusal\x18\t \x01(\tR\x0ffoundingRefusal\x12Z\n" +
 	"\x10member_addresses\x18\n" +
 	" \x03(\v2/.tidemark.v1.ProbeResponse.MemberAddressesEntryR\x0fmemberAddresses\x12!\n" +

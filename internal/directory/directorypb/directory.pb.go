@@ -86,11 +86,13 @@ func (x *Founding) GetSplitKeys() [][]byte {
 }
 
 type Founder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	// As in NodeRecord. Zero means 1.
+	MaxVersion    uint32 `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Founder) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Founder) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
 }
 
 type NodeRecord struct {
@@ -1131,9 +1140,11 @@ type Seed struct {
 	Route     *tidemarkpb.Route         `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	Addresses []*tidemarkpb.NodeAddress `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Only in a Registration: the plans that led to the cluster.
-	Recoveries    []*recoverypb.Plan `protobuf:"bytes,45,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recoveries []*recoverypb.Plan `protobuf:"bytes,45,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// Only in a Registration: the cluster version that the new node's binary must always support.
+	RequiredVersion uint32 `protobuf:"varint,46,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Seed) Reset() {
@@ -1185,6 +1196,13 @@ func (x *Seed) GetRecoveries() []*recoverypb.Plan {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *Seed) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 // Registration is the identity of a node that joined an existing cluster.
@@ -2257,7 +2275,7 @@ func (x *SetSettingRequest) GetExpectedSequence() uint64 {
 	return 0
 }
 
-// ServiceRequest is a call to the directory shard's leader. Exactly one field is set, apart from change.
+// ServiceRequest is a call to the directory shard's leader. Exactly one field is set, apart from change and pinned_node_ids.
 type ServiceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -2267,6 +2285,8 @@ type ServiceRequest struct {
 	SetSetting         *SetSettingRequest              `protobuf:"bytes,4,opt,name=set_setting,json=setSetting,proto3" json:"set_setting,omitempty"`
 	SetNodeState       *tidemarkpb.SetNodeStateRequest `protobuf:"bytes,5,opt,name=set_node_state,json=setNodeState,proto3" json:"set_node_state,omitempty"`
 	FinalizeVersion    uint32                          `protobuf:"varint,6,opt,name=finalize_version,json=finalizeVersion,proto3" json:"finalize_version,omitempty"`
+	// With finalize_version: the nodes that have accepted it as a pin_version, in ascending order.
+	PinnedNodeIds []uint32 `protobuf:"varint,80,rep,packed,name=pinned_node_ids,json=pinnedNodeIds,proto3" json:"pinned_node_ids,omitempty"`
 	// The keys are sorted and distinct.
 	PreSplit      *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
 	MoveReplica   *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
@@ -2356,6 +2376,13 @@ func (x *ServiceRequest) GetFinalizeVersion() uint32 {
 		return x.FinalizeVersion
 	}
 	return 0
+}
+
+func (x *ServiceRequest) GetPinnedNodeIds() []uint32 {
+	if x != nil {
+		return x.PinnedNodeIds
+	}
+	return nil
 }
 
 func (x *ServiceRequest) GetPreSplit() *tidemarkpb.PreSplitRequest {
@@ -2760,6 +2787,10 @@ type AgentRequest struct {
 	Ping bool `protobuf:"varint,60,opt,name=ping,proto3" json:"ping,omitempty"`
 	// If set, the recipient passes the request on to this node.
 	RelayedNodeId uint32 `protobuf:"varint,61,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
+	// Fail unless the node's binary supports this cluster version.
+	CheckVersion uint32 `protobuf:"varint,80,opt,name=check_version,json=checkVersion,proto3" json:"check_version,omitempty"`
+	// As check_version, and store that no binary without it may open the data directory.
+	PinVersion    uint32 `protobuf:"varint,81,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2836,6 +2867,20 @@ func (x *AgentRequest) GetRelayedNodeId() uint32 {
 	return 0
 }
 
+func (x *AgentRequest) GetCheckVersion() uint32 {
+	if x != nil {
+		return x.CheckVersion
+	}
+	return 0
+}
+
+func (x *AgentRequest) GetPinVersion() uint32 {
+	if x != nil {
+		return x.PinVersion
+	}
+	return 0
+}
+
 type AgentResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Error            *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2906,12 +2951,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
 	"\bfounders\x18\x02 \x03(\v2\x1e.tidemark.directory.v1.FounderR\bfounders\x12\x1d\n" +
 	"\n" +
-	"split_keys\x18\x03 \x03(\fR\tsplitKeys\"f\n" +
+	"split_keys\x18\x03 \x03(\fR\tsplitKeys\"\x87\x01\n" +
 	"\aFounder\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x8f\x04\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vmax_version\x18\x05 \x01(\rR\n" +
+	"maxVersion\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2987,13 +3034,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa4\x01\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xcf\x01\n" +
 	"\x04Seed\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\x12:\n" +
 	"\n" +
 	"recoveries\x18- \x03(\v2\x1a.tidemark.recovery.v1.PlanR\n" +
-	"recoveries\"w\n" +
+	"recoveries\x12)\n" +
+	"\x10required_version\x18. \x01(\rR\x0frequiredVersion\"w\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3095,7 +3143,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b(\x10)\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xb9\x06\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xe1\x06\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -3103,7 +3151,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vset_setting\x18\x04 \x01(\v2(.tidemark.directory.v1.SetSettingRequestR\n" +
 	"setSetting\x12F\n" +
 	"\x0eset_node_state\x18\x05 \x01(\v2 .tidemark.v1.SetNodeStateRequestR\fsetNodeState\x12)\n" +
-	"\x10finalize_version\x18\x06 \x01(\rR\x0ffinalizeVersion\x129\n" +
+	"\x10finalize_version\x18\x06 \x01(\rR\x0ffinalizeVersion\x12&\n" +
+	"\x0fpinned_node_ids\x18P \x03(\rR\rpinnedNodeIds\x129\n" +
 	"\tpre_split\x18\a \x01(\v2\x1c.tidemark.v1.PreSplitRequestR\bpreSplit\x12B\n" +
 	"\fmove_replica\x18\b \x01(\v2\x1f.tidemark.v1.MoveReplicaRequestR\vmoveReplica\x12%\n" +
 	"\x0elist_summaries\x18\t \x01(\bR\rlistSummaries\x12\x1f\n" +
@@ -3151,7 +3200,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fenceJ\x04\b\a\x10\b\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
-	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\x97\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdd\x02\n" +
 	"\fAgentRequest\x12\x1f\n" +
 	"\vget_summary\x18\x01 \x01(\bR\n" +
 	"getSummary\x127\n" +
@@ -3159,7 +3208,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05offer\x18\x03 \x01(\v2&.tidemark.directory.v1.LeadershipOfferR\x05offer\x123\n" +
 	"\x05drain\x18\x04 \x01(\v2\x1d.tidemark.v1.DrainNodeRequestR\x05drain\x12\x12\n" +
 	"\x04ping\x18< \x01(\bR\x04ping\x12&\n" +
-	"\x0frelayed_node_id\x18= \x01(\rR\rrelayedNodeId\"\xa5\x01\n" +
+	"\x0frelayed_node_id\x18= \x01(\rR\rrelayedNodeId\x12#\n" +
+	"\rcheck_version\x18P \x01(\rR\fcheckVersion\x12\x1f\n" +
+	"\vpin_version\x18Q \x01(\rR\n" +
+	"pinVersion\"\xa5\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +
 	"\asummary\x18\x02 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12,\n" +
