@@ -13,8 +13,25 @@ type BootID uint64
 // ShardID identifies one Raft group. It is never reused, and zero means none.
 type ShardID uint64
 
-// DirectoryShardID is the shard that stores the cluster's metadata, in a key space of its own.
+// DirectoryShardID is the shard that stores the cluster's nodes, descriptors and settings. It is the first system shard.
 const DirectoryShardID ShardID = 1
+
+// systemShardOffset is added to the serial number of each system shard but the directory.
+const systemShardOffset ShardID = 1_000_000_000_000
+
+// IsSystem reports whether the shard is in the system key space, which is separate from the users' keys.
+func (id ShardID) IsSystem() bool { return id == DirectoryShardID || id >= systemShardOffset }
+
+// GetSerialNumber returns the number that the directory allocated for the shard. Both key spaces share one series.
+func (id ShardID) GetSerialNumber() uint64 { return uint64(id % systemShardOffset) }
+
+// MakeChildID returns the ID of the shard with serialNumber in the key space of id.
+func (id ShardID) MakeChildID(serialNumber uint64) ShardID {
+	if id.IsSystem() {
+		return systemShardOffset + ShardID(serialNumber)
+	}
+	return ShardID(serialNumber)
+}
 
 // ReplicaID is a replica's Raft ID: a sequence number that its shard never reuses in the
 // high 32 bits, and its node in the low 32 bits.
