@@ -1,0 +1,58 @@
+package version
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// The cluster version says which replicated behavior and which stored formats a cluster uses. See docs/compatibility.md.
+const (
+	// FirstClusterVersion is that of every cluster that was created before gates existed.
+	FirstClusterVersion = 1
+	// LatestClusterVersion is the highest version of a Gate.
+	LatestClusterVersion = 2
+)
+
+// Gate names a behavior or format that an earlier release lacks. Its value is the first cluster version that has it.
+type Gate uint32
+
+const (
+	// VersionFile adds the file "cluster-version" to the data directory.
+	VersionFile Gate = 2
+	// StrictClientFields makes a replica stop at an unknown field even within a client's message.
+	StrictClientFields Gate = 2
+	// ShardMerges lets adjacent shards merge.
+	ShardMerges Gate = 2
+)
+
+// GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.
+// The fields of a message that only gated fields refer to need no entry.
+var GatedFields = map[string]Gate{}
+
+// IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
+// State.ClusterVersion. Peer messages and the node's files may follow Directory.GetClusterVersion.
+func (gate Gate) IsEnabled(clusterVersion uint32) bool { return clusterVersion >= uint32(gate) }
+
+// clusterVersionLimit is set through the linker, to build a stand-in for the previous release.
+var clusterVersionLimit string
+
+// GetMaxClusterVersion returns the highest cluster version that this binary supports.
+func GetMaxClusterVersion() uint32 {
+	if clusterVersionLimit == "" {
+		return LatestClusterVersion
+	}
+	limit, err := strconv.ParseUint(clusterVersionLimit, 10, 32)
+	if err != nil || limit < FirstClusterVersion || limit > LatestClusterVersion {
+		panic(fmt.Sprintf("clusterVersionLimit is %q, expected %d to %d", clusterVersionLimit, FirstClusterVersion, LatestClusterVersion))
+	}
+	return uint32(limit)
+}
+
+// CheckSupport fails if clusterVersion is above maxVersion, the highest that the binary supports.
+func CheckSupport(clusterVersion, maxVersion uint32) error {
+	if clusterVersion > maxVersion {
+		return fmt.Errorf("cluster version %d needs a newer binary than this one, which supports up to %d: upgrade the binary",
+			clusterVersion, maxVersion)
+	}
+	return nil
+}
