@@ -74,6 +74,7 @@ func Check(history History) Report {
 		checker.AddRead(&history.Reads[index])
 	}
 	checker.checkObservedOrder(history)
+	checker.checkShardOrder(history)
 	checker.checkAfterTimestamps(history)
 	checker.checkStrictReads(history)
 	withLoadedRows := history

@@ -119,6 +119,8 @@ type History struct {
 	Reads       []Read
 	SealChanges []SealChange
 	Loads       []Load
+	// ShardStarts, unless it is nil, has the sorted start keys of all shards that have ever existed.
+	ShardStarts []string
 }
 
 // ViolationKind names the guarantee that a history breaks.

@@ -11,12 +11,9 @@ type observation struct {
 	commit  uint64
 }
 
-// checkObservedOrder requires that once a read has returned one put of a write, later calls are ordered
-// after all of that write. The model checks this only from the write's acknowledgement on.
-// Such a read also proves that the precondition of a write of unknown outcome held.
-func (checker *Checker) checkObservedOrder(history History) {
+func findObservations(reads []Read) map[Mutation]observation {
 	observations := map[Mutation]observation{}
-	for _, read := range history.Reads {
+	for _, read := range reads {
 		for _, row := range read.Rows {
 			put := Mutation{Key: row.Key, Value: row.Value}
 			if first, isFound := observations[put]; !isFound || read.EndTime < first.endTime {
@@ -24,13 +21,27 @@ func (checker *Checker) checkObservedOrder(history History) {
 			}
 		}
 	}
-	for _, write := range history.Writes {
-		first := observation{endTime: infiniteTime}
-		for _, mutation := range write.Mutations {
-			if observed, isFound := observations[mutation]; isFound && observed.endTime < first.endTime {
-				first = observed
-			}
+	return observations
+}
+
+// findFirstObservation returns the earliest of the observations of write's puts. Without one, its endTime is infiniteTime.
+func findFirstObservation(observations map[Mutation]observation, write *Write) observation {
+	first := observation{endTime: infiniteTime}
+	for _, mutation := range write.Mutations {
+		if observed, isFound := observations[mutation]; isFound && observed.endTime < first.endTime {
+			first = observed
 		}
+	}
+	return first
+}
+
+// checkObservedOrder requires that once a read has returned one put of a write, later calls are ordered
+// after all of that write. The model checks this only from the write's acknowledgement on.
+// Such a read also proves that the precondition of a write of unknown outcome held.
+func (checker *Checker) checkObservedOrder(history History) {
+	observations := findObservations(history.Reads)
+	for _, write := range history.Writes {
+		first := findFirstObservation(observations, &write)
 		if first.endTime == infiniteTime || write.Outcome == OutcomeAcknowledged && write.EndTime <= first.endTime {
 			continue
 		}

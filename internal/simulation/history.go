@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -24,6 +25,8 @@ type history struct {
 	// markers maps the unique start of each value to its hash.
 	markers map[marker]checker.ValueHash
 	cutoffs cutoffObservations
+	// shardStarts is checker.History.ShardStarts.
+	shardStarts []string
 	// highestTimestamp is the highest one that a response has contained.
 	highestTimestamp uint64
 	activeCount      int
@@ -34,7 +37,7 @@ func newHistory() history {
 }
 
 func (history *history) export() checker.History {
-	exported := checker.History{Reads: history.reads}
+	exported := checker.History{Reads: history.reads, ShardStarts: history.shardStarts}
 	for _, write := range history.writes {
 		exported.Writes = append(exported.Writes, *write)
 	}
@@ -45,6 +48,12 @@ func (history *history) export() checker.History {
 		exported.Loads = append(exported.Loads, *load)
 	}
 	return exported
+}
+
+func (history *history) addShardStart(key []byte) {
+	if index, isFound := slices.BinarySearch(history.shardStarts, string(key)); !isFound {
+		history.shardStarts = slices.Insert(history.shardStarts, index, string(key))
+	}
 }
 
 func convertSpan(span *pb.Span) checker.Span {

@@ -103,7 +103,10 @@ func (cluster *cluster) followRead(read *checker.Read) {
 			continue
 		}
 		request := &pb.Request{Get: &pb.GetRequest{Key: []byte(drawElement(cluster.random, write.Mutations...).Key)}}
-		cluster.world.Schedule(time.Nanosecond, func() { cluster.clients[0].runRead(request, func(*pb.Error) {}) })
+		cluster.world.Schedule(time.Nanosecond, func() {
+			cluster.clients[0].runRead(request, func(*pb.Error) {})
+			cluster.followCommit(request.Get.Key)
+		})
 	}
 }
 
@@ -130,6 +133,7 @@ func (cluster *cluster) readFromRivalLeaders(key []byte) {
 
 func (cluster *cluster) followWrite(key []byte) {
 	cluster.readFromRivalLeaders(key)
+	cluster.followCommit(key)
 	client := drawElement(cluster.random, cluster.clients...)
 	switch cluster.random.IntN(8) {
 	case 0:

@@ -72,8 +72,8 @@ type parameters struct {
 	// replicationFactor replaces founderCount, unless it is zero.
 	replicationFactor int
 
-	maxSplitCount, largeWriteCount, extraRoundCount                          int
-	damagesFinalDisks, hasFaultyMinority, hasLargeClockErrors, hasWideWrites bool
+	maxSplitCount, largeWriteCount, extraRoundCount                                          int
+	damagesFinalDisks, hasFaultyMinority, hasLargeClockErrors, hasWideWrites, followsCommits bool
 }
 
 func (drawn *parameters) getReplicationFactor() int {

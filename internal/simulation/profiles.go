@@ -17,7 +17,8 @@ type profile struct {
 }
 
 var profiles = []profile{
-	{"mixed", 18, func(*parameters, *rand.Rand) {}},
+	{"mixed", 16, func(*parameters, *rand.Rand) {}},
+	{"commit-order", 2, configureCommitOrder},
 	{"dense", 7, configureDenseFaults},
 	{"final-damage", 12, configureFinalDamage},
 	{"lost-leaders", 2, configureLostLeaders},
