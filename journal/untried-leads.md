@@ -3,13 +3,6 @@
 These suspicions are neither reproduced nor refuted. They are model-labelled, and by reading unless stated. A lead becomes a [bug](bugs/README.md) once it repeats.
 Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
-## Could lose data or give a wrong answer
-
-| Lead | Where |
-|---|---|
-| A predecessor's `MANIFEST` is put back alone on a member of the successor. The markers detect only whole volumes. | `store/offline/` |
-| The erased repetition of a given-up purge is undone, and the console counts that purge again only after a restart. | `server/admin/given_up_purges.go` |
-
 ## Could crash, hang or break another promise
 
 | Lead | Where |

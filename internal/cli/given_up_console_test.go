@@ -92,8 +92,10 @@ func TestConsoleAndMetricShowAGivenUpPurgeUntilItsRepetitionIsErased(t *testing.
 	purgePrefix := func(prefix string) purgeResult {
 		return runJSON[purgeResult](runner, "delete-range", "--prefix", prefix, "--yes")
 	}
-	erasePrefix := func(prefix string) {
-		runner.requireExit(exitSuccess, "purge", "wait", purgePrefix(prefix).ID, "--timeout", "2m")
+	erasePrefix := func(prefix string) (purgeID string) {
+		purgeID = purgePrefix(prefix).ID
+		runner.requireExit(exitSuccess, "purge", "wait", purgeID, "--timeout", "2m")
+		return purgeID
 	}
 	runner.requireExit(exitSuccess, "put", "row/1", "value")
 	runner.requireExit(exitSuccess, "verify")
@@ -120,11 +122,17 @@ func TestConsoleAndMetricShowAGivenUpPurgeUntilItsRepetitionIsErased(t *testing.
 		require.Less(t, report.metricWatermark, watermarkLimit)
 	}
 
-	erasePrefix("row/")
+	export := runner.exportPrefix("row/")
+	repetitionID := erasePrefix("row/")
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		report := fetchErasureReport(collect, observer)
 		require.NotContains(collect, report.overduePurgeIDs, givenUp.ID)
 		require.Greater(collect, report.consoleWatermark, watermarkLimit)
 		require.Greater(collect, report.metricWatermark, watermarkLimit)
+	}, time.Minute, 100*time.Millisecond)
+
+	runner.requireExit(exitSuccess, "import", export, "--allow-lost-deletes", "--undo", repetitionID)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, fetchErasureReport(collect, observer).overduePurgeIDs, givenUp.ID)
 	}, time.Minute, 100*time.Millisecond)
 }

@@ -14,6 +14,19 @@ type Ownership struct {
 	Owner
 	// IsRequired refuses a file that names no owner. It is set once the node has written its own.
 	IsRequired bool
+	// SuccessorID is the cluster that the node's last recovery founded, or zero. The manifest records it.
+	SuccessorID ClusterID
+	// IsSuccessorRequired refuses a manifest without SuccessorID. It is set once the node has written one with it.
+	IsSuccessorRequired bool
+}
+
+// CheckSuccessor returns an error unless the node may use a manifest that names the successor actual.
+func (expected Ownership) CheckSuccessor(actual ClusterID) error {
+	if actual == expected.SuccessorID || !expected.IsSuccessorRequired {
+		return nil
+	}
+	return fmt.Errorf("it was written before the recovery that founded cluster %d. Put the current file back, or empty the data directory",
+		expected.SuccessorID)
 }
 
 // CheckOwner returns an error unless the node may use a file that names actual.

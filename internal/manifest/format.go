@@ -76,8 +76,9 @@ func getFrameAt(data []byte, position framePosition) ([]byte, bool) {
 
 // fileContents is what a manifest file holds besides its checkpoints.
 type fileContents struct {
-	owner    identity.Owner
-	segments segmentList
+	owner       identity.Owner
+	successorID identity.ClusterID
+	segments    segmentList
 	// lastFrame is the last frame that is not empty, or the first. It ends at end.
 	lastFrame []byte
 	end       framePosition
@@ -99,7 +100,7 @@ func decodeFile(data []byte, removals removalSet, contents *fileContents) ([]*ma
 		if !isIntact {
 			break
 		}
-		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &contents.segments, &contents.owner); err != nil {
+		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, contents); err != nil {
 			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
 			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", position.offset, err)
 		}
@@ -149,16 +150,17 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 	return checkpoints
 }
 
-func (set checkpointSet) applyPayload(payload []byte, removals removalSet, segments *segmentList, owner *identity.Owner) error {
+func (set checkpointSet) applyPayload(payload []byte, removals removalSet, contents *fileContents) error {
 	var edit manifestpb.Edit
 	if err := edit.UnmarshalVT(payload); err != nil {
 		return err
 	}
 	if edit.NodeId != 0 {
-		*owner = identity.Owner{ClusterID: identity.ClusterID(edit.ClusterId), NodeID: identity.NodeID(edit.NodeId)}
+		contents.owner = identity.Owner{ClusterID: identity.ClusterID(edit.ClusterId), NodeID: identity.NodeID(edit.NodeId)}
+		contents.successorID = identity.ClusterID(edit.SuccessorId)
 	}
 	for _, change := range edit.Changes {
-		if err := segments.resolveReferences(change.GetCheckpoint()); err != nil {
+		if err := contents.segments.resolveReferences(change.GetCheckpoint()); err != nil {
 			return err
 		}
 		if err := set.applyChange(change); err != nil {

@@ -39,7 +39,7 @@ var ErrFailed = errors.New("manifest has failed")
 type Manifest struct {
 	fs        env.FS
 	directory string
-	owner     identity.Owner
+	ownership identity.Ownership
 	inspector MetadataInspector
 
 	// fileMutex is held during I/O. It guards the fields below, and is taken before stateMutex.
@@ -72,7 +72,7 @@ func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*M
 	removals, path := removalSet{}, filepath.Join(directory, FileName)
 	checkpoints, contents, err := readFile(fileSystem, path, removals)
 	if err == nil {
-		err := ownership.CheckOwner(contents.owner)
+		err := cmp.Or(ownership.CheckOwner(contents.owner), ownership.CheckSuccessor(contents.successorID))
 		for _, checkpoint := range checkpoints {
 			err = cmp.Or(err, ownership.CheckReplica(identity.ReplicaID(checkpoint.ReplicaId)))
 		}
@@ -83,7 +83,7 @@ func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*M
 		return nil, nil, err
 	}
 	manifest := &Manifest{
-		fs: fileSystem, directory: directory, owner: ownership.Owner,
+		fs: fileSystem, directory: directory, ownership: ownership,
 		checkpoints: checkpointSet{}, removals: removals, referenceCounts: map[table.Number]int{},
 	}
 	for _, checkpoint := range checkpoints {
@@ -92,7 +92,8 @@ func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*M
 	}
 	// Rewriting drops a torn frame, and makes an intact but unsynced one durable.
 	err = manifest.Rewrite()
-	if errors.Is(err, syscall.ENOSPC) && contents.lastFrame != nil && contents.owner == ownership.Owner { // Only a rewrite names the owner.
+	namesOwner := contents.owner == ownership.Owner && contents.successorID == ownership.SuccessorID // Only a rewrite changes those.
+	if errors.Is(err, syscall.ENOSPC) && contents.lastFrame != nil && namesOwner {
 		err = manifest.continueFile(contents)
 	}
 	if err != nil {
@@ -271,7 +272,10 @@ func (manifest *Manifest) rewriteFile() error {
 		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
 	}
 	changes, segments := segmentNumbers{}.encodeReferences(changes)
-	edit := &manifestpb.Edit{Changes: changes, ClusterId: uint64(manifest.owner.ClusterID), NodeId: uint32(manifest.owner.NodeID)}
+	owner := manifest.ownership
+	edit := &manifestpb.Edit{
+		Changes: changes, ClusterId: uint64(owner.ClusterID), NodeId: uint32(owner.NodeID), SuccessorId: uint64(owner.SuccessorID),
+	}
 	frame, err := encodeEdit(edit, framePosition{})
 	if err != nil {
 		return err

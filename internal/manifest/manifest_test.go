@@ -147,7 +147,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkpoints, _ := decodeFile(data, removalSet{}, &fileContents{})
 		// The payload decoder gets the input too, as if its checksum had matched.
-		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}, new(segmentList), &identity.Owner{}) == nil {
+		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}, &fileContents{}) == nil {
 			checkpoints = append(checkpoints, set.listCheckpoints()...)
 		}
 		for _, checkpoint := range checkpoints {

@@ -153,3 +153,14 @@ func (catalog *Catalog) addUndoneStates(ctx context.Context, purges []*pb.Purge)
 	}
 	return nil
 }
+
+// CountUndone returns the number of undone purges that committed after committedAfter. It never decreases.
+func (catalog *Catalog) CountUndone(ctx context.Context, committedAfter hlc.Timestamp) (count int, _ error) {
+	for _, err := range catalog.scanRows(ctx, makeSpanAfter(undonePrefix, committedAfter), false, 0) {
+		if err != nil {
+			return 0, err
+		}
+		count++
+	}
+	return count, nil
+}

@@ -168,6 +168,20 @@ func TestVolumeOfAnotherRecoveryIsRefused(t *testing.T) {
 	require.ErrorContains(t, cluster.tryStartNode(node), "a recovery separates")
 }
 
+func TestManifestOfThePredecessorIsRefused(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.restartThreeAfterPowerLoss()
+	node := cluster.nodes[0]
+	earlier := node.fileSystem.ReadFile(testManifestPath)
+	cluster.recoverOn(cluster.nodes)
+	node.kill()
+	current := node.fileSystem.ReadFile(testManifestPath)
+	node.writeFile(t, testManifestPath, earlier)
+	require.ErrorContains(t, cluster.tryStartNode(node), "before the recovery")
+	node.writeFile(t, testManifestPath, current)
+	require.NoError(t, cluster.tryStartNode(node))
+}
+
 // The three voters that answer look the same whether or not one of them has an old disk.
 func TestRecoveryWithAnOldDiskKeepsAnAcknowledgedWrite(t *testing.T) {
 	cluster := startTestCluster(t, 5)

@@ -150,6 +150,10 @@ func openFiles(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	successorPaths, err := options.getLayout().RequireSuccessor(&ownership)
+	if err != nil {
+		return nil, err
+	}
 	recovered, err := store.openEngine(ownership)
 	if err != nil {
 		return nil, err
@@ -168,7 +172,7 @@ func openFiles(options Options) (*Store, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	// The manifest and the log now durably name their owner.
-	if err := volume.WriteMarkerFiles(options.FS, unmarkedPaths); err != nil {
+	if err := volume.WriteMarkerFiles(options.FS, append(unmarkedPaths, successorPaths...)); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	store.volumes.RequireOwnerFiles()

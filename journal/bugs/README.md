@@ -375,6 +375,7 @@
 | [A decommission while its zone's other nodes restart puts three voters in one zone](zone-majority-placement.md) | fixed |
 | [A long first round trip lets a wrong clock move the reference ahead](long-round-trip-clock.md) | fixed |
 | [The console and the erasure metric pass over a given-up purge](given-up-purge-shown-erased.md) | fixed |
+| [A member of a successor started with its predecessor's manifest](predecessor-manifest-accepted.md) | fixed |
 | [A quorum of three voters waits for a third clock](three-voters-lack-clocks.md) | fixed |
 | [The Go client's bypass of a former leader never expires](client-old-bypass.md) | refuted |
 | [An edit between a purge's cutoff and its commit survives the purge](edit-survives-purge.md) | refuted |

@@ -10,3 +10,6 @@ State: fixed
 - **Limits.** A purge whose receipt was lost too is unknown to the cluster. A given-up receipt expires like any other.
 - **Test.** `TestGivenUpPurgeCountsUntilItsRepetitionIsErased`.
 - **Cost.** None without a recovery. Otherwise a scan of the receipts since the oldest kept entry, at each start of a node.
+
+**A second case.** A node stopped checking a given-up purge once a repetition of it was erased. If that repetition was then undone, the console passed over the
+purge until a restart. A node now counts the undone purges with each check, and checks all given-up purges again when the count changes. The same test covers it.

@@ -86,8 +86,10 @@ type Edit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The node that wrote the file. Only the first frame has them, and none in a file of an earlier release.
-	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The cluster that the node's last recovery founded, or zero. Only the first frame has it.
+	SuccessorId   uint64 `protobuf:"fixed64,4,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,13 @@ func (x *Edit) GetClusterId() uint64 {
 func (x *Edit) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Edit) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
 	}
 	return 0
 }
@@ -534,12 +543,13 @@ var File_internal_manifest_manifestpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"+internal/manifest/manifestpb/manifest.proto\x12\x11tidemark.manifest\"s\n" +
+	"+internal/manifest/manifestpb/manifest.proto\x12\x11tidemark.manifest\"\x96\x01\n" +
 	"\x04Edit\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.tidemark.manifest.ChangeR\achanges\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"z\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12!\n" +
+	"\fsuccessor_id\x18\x04 \x01(\x06R\vsuccessorId\"z\n" +
 	"\x06Change\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tidemark.manifest.ChangeKindR\x04kind\x12=\n" +
 	"\n" +

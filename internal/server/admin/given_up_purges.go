@@ -15,14 +15,23 @@ const (
 	givenUpCheckSpacing = 10
 )
 
-// WatchGivenUpPurges keeps server.givenUpPurges current until each purge that a recovery has given up is repeated, or ctx ends.
+// givenUpCheck is the result of one check of the purges that a recovery has given up.
+type givenUpCheck struct {
+	givenUp, unrepeated []*pb.Purge
+	// undoneCount is the number of later purges that were undone before the check. Any further one may be a repetition.
+	undoneCount int
+}
+
+// WatchGivenUpPurges keeps server.givenUpPurges current until ctx ends, unless no recovery has given up a purge.
 func (server *Server) WatchGivenUpPurges(ctx context.Context) {
+	var previous givenUpCheck
 	for len(server.Node.Directory.GetRecoveries()) > 0 {
 		startTime := time.Now()
-		purges, err := server.listUnrepeatedPurges(ctx)
+		check, err := server.checkGivenUpPurges(ctx, previous)
 		if err == nil {
-			server.givenUpPurges.Store(&purges)
-			if len(purges) == 0 {
+			previous = check
+			server.givenUpPurges.Store(&check.unrepeated)
+			if len(check.givenUp) == 0 {
 				return
 			}
 		}
@@ -34,29 +43,41 @@ func (server *Server) WatchGivenUpPurges(ctx context.Context) {
 	}
 }
 
-func (server *Server) listUnrepeatedPurges(ctx context.Context) (unrepeated []*pb.Purge, _ error) {
+func (server *Server) checkGivenUpPurges(ctx context.Context, previous givenUpCheck) (check givenUpCheck, _ error) {
 	progress, err := guard.CallOnLoop(ctx, server.Loop, server.Node.Purges.GetProgress)
 	if err != nil {
-		return nil, err
+		return check, err
 	}
 	catalog := server.NewPurgeCatalog()
-	candidates, isKnown := server.GetGivenUpPurges()
-	if !isKnown {
-		err = server.ConfirmReceipts(ctx)
-		if err == nil {
-			candidates, err = catalog.ListGivenUp(ctx, progress)
+	if previous.givenUp == nil {
+		if err := server.ConfirmReceipts(ctx); err != nil {
+			return check, err
 		}
+		previous.givenUp, err = catalog.ListGivenUp(ctx, progress)
+		if err != nil || len(previous.givenUp) == 0 {
+			return check, err
+		}
+		previous.unrepeated = previous.givenUp
+	}
+	check.givenUp = previous.givenUp
+	check.undoneCount, err = catalog.CountUndone(ctx, hlc.Timestamp(check.givenUp[0].CommitTimestamp))
+	if err != nil {
+		return check, err
+	}
+	candidates := previous.unrepeated
+	if check.undoneCount != previous.undoneCount {
+		candidates = check.givenUp
 	}
 	for _, purge := range candidates {
 		needsRepetition, err := catalog.NeedsRepetition(ctx, purge, progress)
 		if err != nil {
-			return nil, err
+			return check, err
 		}
 		if needsRepetition {
-			unrepeated = append(unrepeated, purge)
+			check.unrepeated = append(check.unrepeated, purge)
 		}
 	}
-	return unrepeated, err
+	return check, nil
 }
 
 // GetGivenUpPurges returns the given-up purges whose rows may remain, oldest first. The caller must not change them.

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // The files of a recovered node keep their owner. The name of one more file in the directories of its tables and its log
@@ -18,6 +20,22 @@ func (layout Layout) listExpectedMarkers() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("%scluster-%d", clusterMarkerPrefix, layout.Plan.SuccessorId)}
+}
+
+// RequireSuccessor adds the successor of Plan to ownership. It returns the marker, unless that exists, which records
+// that the manifest names the successor.
+func (layout Layout) RequireSuccessor(ownership *identity.Ownership) (unmarkedPaths []string, _ error) {
+	if layout.Plan == nil {
+		return nil, nil
+	}
+	ownership.SuccessorID = identity.ClusterID(layout.Plan.SuccessorId)
+	path := filepath.Join(layout.DataDirectory, TableDirectoryName, fmt.Sprintf("JOINED-cluster-%d", ownership.SuccessorID))
+	_, err := GetFileSize(layout.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return []string{path}, nil
+	}
+	ownership.IsSuccessorRequired = true
+	return nil, err
 }
 
 // CheckClusterMarkers refuses a directory with data of another recovery than the node's, and marks one without data.
