@@ -54,6 +54,8 @@ type ShardRequest struct {
 	CampaignTerm uint64 `protobuf:"varint,16,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"`
 	// Return the decision on the cross-shard write whose home key is key.
 	GetDecision *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
+	// With get_decision: commit an undecided write above this timestamp, which its participant has applied.
+	CommitBound uint64 `protobuf:"fixed64,17,opt,name=commit_bound,json=commitBound,proto3" json:"commit_bound,omitempty"`
 	// Fail while the shard has an unpublished receipt with a commit timestamp at or below this one.
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
 	// Return the result of the write whose home key is key, or no response if it has not been logged.
@@ -228,6 +230,13 @@ func (x *ShardRequest) GetGetDecision() *tidemarkpb.RequestId {
 		return x.GetDecision
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetCommitBound() uint64 {
+	if x != nil {
+		return x.CommitBound
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetCheckReceiptsThrough() uint64 {
@@ -658,6 +667,8 @@ type ShardResponse struct {
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
 	IsInProgress bool `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	// For commit_bound: the write was undecided after the request arrived, and cannot commit at or below the bound.
+	CommitsAbove bool `protobuf:"varint,8,opt,name=commits_above,json=commitsAbove,proto3" json:"commits_above,omitempty"`
 	// For find_result with seal_change: the number of sequences that were skipped.
 	SkippedIdCount uint64                           `protobuf:"varint,7,opt,name=skipped_id_count,json=skippedIdCount,proto3" json:"skipped_id_count,omitempty"`
 	VoterReport    *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
@@ -740,6 +751,13 @@ func (x *ShardResponse) GetCoveredEnd() []byte {
 func (x *ShardResponse) GetIsInProgress() bool {
 	if x != nil {
 		return x.IsInProgress
+	}
+	return false
+}
+
+func (x *ShardResponse) GetCommitsAbove() bool {
+	if x != nil {
+		return x.CommitsAbove
 	}
 	return false
 }
@@ -951,6 +969,123 @@ func (x *VoterResponses) GetResponses() []*ShardResponse {
 	return nil
 }
 
+// FloorRequest raises the recipient's floor, and asks for the state of some of its replicas.
+type FloorRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"fixed64,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The ID and the generation of each shard.
+	Shards []uint64 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// floor is the commit timestamp of a write of these shards, which their later cutoffs must cover.
+	IsCommit      bool `protobuf:"varint,3,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorRequest) Reset() {
+	*x = FloorRequest{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorRequest) ProtoMessage() {}
+
+func (x *FloorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorRequest.ProtoReflect.Descriptor instead.
+func (*FloorRequest) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FloorRequest) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *FloorRequest) GetIsCommit() bool {
+	if x != nil {
+		return x.IsCommit
+	}
+	return false
+}
+
+// FloorResponse follows the floor's sync. Its lists parallel the shards, or are empty if one replica cannot confirm the floor.
+type FloorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal for replicas with the same term and rejoins.
+	Checksums     []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	IsLeader      []bool   `protobuf:"varint,2,rep,packed,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorResponse) Reset() {
+	*x = FloorResponse{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorResponse) ProtoMessage() {}
+
+func (x *FloorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorResponse.ProtoReflect.Descriptor instead.
+func (*FloorResponse) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FloorResponse) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *FloorResponse) GetIsLeader() []bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return nil
+}
+
 // Probe asks for the route of one key, and returns it.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1098,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1110,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1123,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -1016,7 +1151,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xd0\f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xf3\f\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1036,7 +1171,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05floor\x18\r \x01(\x06R\x05floor\x12!\n" +
 	"\fquery_leader\x18\x0f \x01(\bR\vqueryLeader\x12#\n" +
 	"\rcampaign_term\x18\x10 \x01(\x04R\fcampaignTerm\x129\n" +
-	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
+	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x12!\n" +
+	"\fcommit_bound\x18\x11 \x01(\x06R\vcommitBound\x124\n" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
 	"findResult\x12Y\n" +
@@ -1076,7 +1212,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xb5\x05\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xda\x05\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1084,7 +1220,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
-	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12(\n" +
+	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12#\n" +
+	"\rcommits_above\x18\b \x01(\bR\fcommitsAbove\x12(\n" +
 	"\x10skipped_id_count\x18\a \x01(\x04R\x0eskippedIdCount\x12A\n" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12,\n" +
 	"\x05seals\x18R \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12=\n" +
@@ -1101,7 +1238,14 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
 	"\x0eVoterResponses\x12D\n" +
-	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"f\n" +
+	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"Y\n" +
+	"\fFloorRequest\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x06R\x05floor\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x1b\n" +
+	"\tis_commit\x18\x03 \x01(\bR\bisCommit\"J\n" +
+	"\rFloorResponse\x12\x1c\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x1b\n" +
+	"\tis_leader\x18\x02 \x03(\bR\bisLeader\"f\n" +
 	"\x05Probe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12(\n" +
@@ -1119,7 +1263,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
@@ -1131,58 +1275,60 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*CommittedWrite)(nil),                  // 7: tidemark.coordinator.v1.CommittedWrite
 	(*VoterRequests)(nil),                   // 8: tidemark.coordinator.v1.VoterRequests
 	(*VoterResponses)(nil),                  // 9: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                           // 10: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 11: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 12: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 13: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 14: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 15: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 16: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 17: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 18: tidemark.shard.v1.RequestPolicy
-	(*tidemarkpb.SealChange)(nil),           // 19: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 20: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 21: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 22: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 23: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 24: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 25: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 26: tidemark.v1.LoadResponse
+	(*FloorRequest)(nil),                    // 10: tidemark.coordinator.v1.FloorRequest
+	(*FloorResponse)(nil),                   // 11: tidemark.coordinator.v1.FloorResponse
+	(*Probe)(nil),                           // 12: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 13: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 14: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 15: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 16: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 17: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 18: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 19: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 20: tidemark.shard.v1.RequestPolicy
+	(*tidemarkpb.SealChange)(nil),           // 21: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 22: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 23: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 24: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 25: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 26: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 27: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 28: tidemark.v1.LoadResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	11, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	12, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	13, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	14, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
 	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
-	13, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	15, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	3,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	2,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	14, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	15, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	16, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	17, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
 	4,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
 	4,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	16, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	18, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
 	7,  // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	17, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	18, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	19, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	20, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
 	5,  // 14: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	14, // 15: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
-	14, // 16: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	13, // 17: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	19, // 18: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	14, // 19: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	20, // 20: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	21, // 21: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	22, // 22: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	23, // 23: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	24, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	25, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	16, // 26: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	26, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	18, // 28: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	13, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	16, // 15: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	16, // 16: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	15, // 17: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	21, // 18: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	16, // 19: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	22, // 20: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	23, // 21: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	24, // 22: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	25, // 23: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	26, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	27, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	18, // 26: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	28, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	20, // 28: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	15, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
 	0,  // 30: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
 	6,  // 31: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	21, // 32: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	23, // 32: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
@@ -1201,7 +1347,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
