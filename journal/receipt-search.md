@@ -21,7 +21,7 @@ such a row to a small index that every search reads. A first version also allowe
 
 ## Measurements
 
-`go test ./internal/purge -run - -bench ReceiptQueries -receipts N`: the longest of 10 queries (3 before), in ms. The catalog reads one state
+`go test ./internal/purge/receipt -run - -bench ReceiptQueries -receipts N`: the longest of 10 queries (3 before), in ms. The catalog reads one state
 machine directly, without a network, and the tables were just written, so the kernel probably cached them.
 
 | Query | 4 million, before | 4 million | 20 million |

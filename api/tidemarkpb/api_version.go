@@ -8,6 +8,6 @@ func (response *GetRoutesResponse) CheckAPIVersion() error {
 	if response.ApiVersion >= APIVersion {
 		return nil
 	}
-	return newInvalidError("node %d has API version %d, expected at least %d; upgrade the nodes before the clients",
+	return NewInvalidError("node %d has API version %d, expected at least %d; upgrade the nodes before the clients",
 		response.NodeId, response.ApiVersion, APIVersion)
 }

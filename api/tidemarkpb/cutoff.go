@@ -30,7 +30,7 @@ func (request *WriteRequest) RequireCutoff() *Error {
 	if len(request.GetRangeDeletes()) == 0 || request.Cutoff != 0 || purge.GetSeal() || purge.GetName() != "" && purge.RequiresClaim {
 		return nil
 	}
-	return newInvalidError("cutoff is 0, but the write has range_deletes; set it to the result of GetTimestamp, "+
+	return NewInvalidError("cutoff is 0, but the write has range_deletes; set it to the result of GetTimestamp, "+
 		"unless that arrives over %v after the purge began", DefaultCutoffTimeout)
 }
 
@@ -43,7 +43,7 @@ func (request *WriteRequest) RequireExactCutoff() *Error {
 	if request.GetCutoff() != AmbiguousCutoff || request.Purge.GetIsCutoffExact() {
 		return nil
 	}
-	return newInvalidError("cutoff is %d (2020-01-01), which earlier clients send for every earlier time, so it could remove "+
+	return NewInvalidError("cutoff is %d (2020-01-01), which earlier clients send for every earlier time, so it could remove "+
 		"imported rows too early; upgrade the client, or set purge.is_cutoff_exact", request.Cutoff)
 }
 
@@ -63,7 +63,7 @@ func NewCutoffTimeoutError(timeout time.Duration, reason string) *Error {
 
 func validateCutoffTimeout(parameter string, nanoseconds uint64) *Error {
 	if nanoseconds > uint64(MaxCutoffTimeout) {
-		return newInvalidError("%s is %d, above the limit of %d", parameter, nanoseconds, uint64(MaxCutoffTimeout))
+		return NewInvalidError("%s is %d, above the limit of %d", parameter, nanoseconds, uint64(MaxCutoffTimeout))
 	}
 	return nil
 }

@@ -9,3 +9,8 @@ func NewError(code ErrorCode, format string, arguments ...any) *Error {
 
 // Error implements the error interface.
 func (failure *Error) Error() string { return failure.GetMessage() }
+
+// NewInvalidError is NewError with the code INVALID_ARGUMENT.
+func NewInvalidError(format string, arguments ...any) *Error {
+	return NewError(ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}

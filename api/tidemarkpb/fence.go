@@ -33,7 +33,7 @@ func RequireFence(request any) *Error {
 	if field == nil || (*field).GetToken() != 0 {
 		return nil
 	}
-	return newInvalidError("fence.token is 0, expected a result of Purges.GetFence; upgrade the client, or call GetFence before the change")
+	return NewInvalidError("fence.token is 0, expected a result of Purges.GetFence; upgrade the client, or call GetFence before the change")
 }
 
 // InterceptWithFence is a grpc.UnaryClientInterceptor for callers of the generated stubs. It gets a fence for each change

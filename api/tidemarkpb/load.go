@@ -22,26 +22,26 @@ const (
 func (request *LoadRequest) Validate() *Error {
 	switch {
 	case len(request.Rows) == 0 || len(request.Rows) > MaxLoadRowCount:
-		return newInvalidError("rows has %d elements, expected 1 to %d", len(request.Rows), MaxLoadRowCount)
+		return NewInvalidError("rows has %d elements, expected 1 to %d", len(request.Rows), MaxLoadRowCount)
 	case request.GetBatchBytes() > MaxBatchBytes:
-		return newInvalidError("rows has %d bytes, above the limit of %d", request.GetBatchBytes(), MaxBatchBytes)
+		return NewInvalidError("rows has %d bytes, above the limit of %d", request.GetBatchBytes(), MaxBatchBytes)
 	case len(request.UndonePurgeIds) > MaxUndonePurgeCount:
-		return newInvalidError("undone_purge_ids has %d elements, above the limit of %d", len(request.UndonePurgeIds), MaxUndonePurgeCount)
+		return NewInvalidError("undone_purge_ids has %d elements, above the limit of %d", len(request.UndonePurgeIds), MaxUndonePurgeCount)
 	case request.AsOf == 0:
-		return newInvalidError("as_of is 0, expected the timestamp at which the rows were current")
+		return NewInvalidError("as_of is 0, expected the timestamp at which the rows were current")
 	}
 	for index, row := range request.Rows {
 		failure := cmp.Or(validateKey("key", row.GetKey()), validateOrigin("timestamp", row.GetTimestamp()))
 		origin, _ := request.GetOrigin(row)
 		switch {
 		case failure != nil:
-			return newInvalidError("rows[%d].%s", index, failure.Message)
+			return NewInvalidError("rows[%d].%s", index, failure.Message)
 		case origin == hlc.MinOrigin: // Clients raise earlier cutoffs to this one, so it must cover no row.
-			return newInvalidError("rows[%d] has the origin %d (1971-01-01), expected a later one", index, origin)
+			return NewInvalidError("rows[%d] has the origin %d (1971-01-01), expected a later one", index, origin)
 		case len(row.Value) > MaxValueBytes:
-			return newInvalidError("rows[%d].value has %d bytes, above the limit of %d", index, len(row.Value), MaxValueBytes)
+			return NewInvalidError("rows[%d].value has %d bytes, above the limit of %d", index, len(row.Value), MaxValueBytes)
 		case index > 0 && bytes.Compare(request.Rows[index-1].Key, row.Key) >= 0:
-			return newInvalidError("rows[%d].key is %s, expected a key above %s",
+			return NewInvalidError("rows[%d].key is %s, expected a key above %s",
 				index, quoteKey(row.Key), quoteKey(request.Rows[index-1].Key))
 		}
 	}
@@ -92,9 +92,9 @@ func NewPutRequest(rows []*Row) *Request {
 func (request *CreateLoadJobRequest) Validate() *Error {
 	switch {
 	case request.Name == "" || len(request.Name) > MaxLoadJobNameBytes || !utf8.ValidString(request.Name):
-		return newInvalidError("the job's name is %.200q, expected 1 to %d bytes of UTF-8", request.Name, MaxLoadJobNameBytes)
+		return NewInvalidError("the job's name is %.200q, expected 1 to %d bytes of UTF-8", request.Name, MaxLoadJobNameBytes)
 	case request.GetDuration() > MaxLoadJobDuration:
-		return newInvalidError("the job's duration is %d seconds, above the limit of %d",
+		return NewInvalidError("the job's duration is %d seconds, above the limit of %d",
 			request.DurationSeconds, MaxLoadJobDuration/time.Second)
 	}
 	return cmp.Or(request.Span.Validate("span"), validateOrigin("as_of", request.AsOf))
@@ -108,7 +108,7 @@ func (request *CreateLoadJobRequest) GetDuration() time.Duration {
 // validateOrigin checks an origin, or a timestamp that is compared with origins. It accepts zero, which means none.
 func validateOrigin(parameter string, timestamp uint64) *Error {
 	if timestamp != 0 && hlc.Timestamp(timestamp) < hlc.MinOrigin {
-		return newInvalidError("%s is %d, below the limit of %d (1971-01-01); timestamps are Unix nanoseconds",
+		return NewInvalidError("%s is %d, below the limit of %d (1971-01-01); timestamps are Unix nanoseconds",
 			parameter, timestamp, uint64(hlc.MinOrigin))
 	}
 	return nil

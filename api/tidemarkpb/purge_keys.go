@@ -33,9 +33,9 @@ func (request *WriteRequest) validatePurgeKeys() *Error {
 	}
 	switch {
 	case keyBytes == 0 && request.IsKeyPurge():
-		return newInvalidError("purge.name is %q, but the write has no range_deletes and no point deletes", request.Purge.Name)
+		return NewInvalidError("purge.name is %q, but the write has no range_deletes and no point deletes", request.Purge.Name)
 	case keyBytes > MaxPurgeKeyBytes:
-		return newInvalidError("the point deletes of a purge have %d bytes of keys, above the limit of %d; divide them among several writes",
+		return NewInvalidError("the point deletes of a purge have %d bytes of keys, above the limit of %d; divide them among several writes",
 			keyBytes, MaxPurgeKeyBytes)
 	}
 	return nil

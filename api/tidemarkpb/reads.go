@@ -14,7 +14,7 @@ const (
 // Validate returns an INVALID_ARGUMENT error if the multi-get breaks a limit, or nil.
 func (request *MultiGetRequest) Validate() *Error {
 	if keyCount := len(request.Keys); keyCount == 0 || keyCount > MaxMultiGetKeyCount {
-		return newInvalidError("keys has %d elements, expected 1 to %d", keyCount, MaxMultiGetKeyCount)
+		return NewInvalidError("keys has %d elements, expected 1 to %d", keyCount, MaxMultiGetKeyCount)
 	}
 	for index, key := range request.Keys {
 		if validateKey("keys", key) != nil {

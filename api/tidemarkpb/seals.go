@@ -14,7 +14,7 @@ const MaxSealCountPerKey = 64
 // Validate returns an INVALID_ARGUMENT error if the request breaks a limit, or nil.
 func (request *SealRequest) Validate() *Error {
 	if len(request.Name) > MaxPurgeNameBytes {
-		return newInvalidError("name has %d bytes, above the limit of %d", len(request.Name), MaxPurgeNameBytes)
+		return NewInvalidError("name has %d bytes, above the limit of %d", len(request.Name), MaxPurgeNameBytes)
 	}
 	return cmp.Or(request.Span.Validate("span"), ValidateText("name", request.Name), (&WriteRequest{Id: request.Id}).validateID())
 }
@@ -23,9 +23,9 @@ func (request *SealRequest) Validate() *Error {
 func (request *SealRequest) ValidateSelection(isRemoval bool) *Error {
 	switch {
 	case request.RemovesAll && (!isRemoval || request.Name != ""):
-		return newInvalidError("removes_all is set, but only RemoveSeal without a name accepts it")
+		return NewInvalidError("removes_all is set, but only RemoveSeal without a name accepts it")
 	case isRemoval && request.Name == "" && !request.RemovesAll:
-		return newInvalidError("name is empty, expected that of the seal to remove; removes_all (--all) ends every seal in the span")
+		return NewInvalidError("name is empty, expected that of the seal to remove; removes_all (--all) ends every seal in the span")
 	}
 	return nil
 }
@@ -51,9 +51,9 @@ func MergeNamedSeals(seals []*NamedSeal) (merged []*NamedSeal) {
 func (request *WriteRequest) validateSeal() *Error {
 	switch {
 	case request.Cutoff != 0:
-		return newInvalidError("cutoff is %d, but with purge.seal the server fixes the cutoff after the seal", request.Cutoff)
+		return NewInvalidError("cutoff is %d, but with purge.seal the server fixes the cutoff after the seal", request.Cutoff)
 	case len(request.Mutations) > 0 || request.Precondition != nil:
-		return newInvalidError("purge.seal is set, but the write has mutations or a precondition, expected only range_deletes")
+		return NewInvalidError("purge.seal is set, but the write has mutations or a precondition, expected only range_deletes")
 	}
 	return nil
 }

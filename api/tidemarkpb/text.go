@@ -18,7 +18,7 @@ func ValidateText(parameter, text string) *Error {
 	if utf8.ValidString(text) {
 		return nil
 	}
-	return newInvalidError("%s is %s, expected UTF-8 text", parameter, quoteKey([]byte(text)))
+	return NewInvalidError("%s is %s, expected UTF-8 text", parameter, quoteKey([]byte(text)))
 }
 
 // ValidateStrings is ValidateText for every string in message.

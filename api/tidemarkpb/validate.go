@@ -64,18 +64,18 @@ func (request *Request) Validate() *Error {
 	}
 	switch {
 	case operationCount != 1:
-		return newInvalidError("request has %d operations, expected 1", operationCount)
+		return NewInvalidError("request has %d operations, expected 1", operationCount)
 	case failure != nil || !request.Direct:
 		return failure
 	case request.GetTimestamp != nil:
-		return newInvalidError("direct is set, but get_timestamp needs several replicas")
+		return NewInvalidError("direct is set, but get_timestamp needs several replicas")
 	case request.MultiGet != nil || request.GetUsage != nil:
-		return newInvalidError("direct is set, but multi_get and get_usage may need several shards")
+		return NewInvalidError("direct is set, but multi_get and get_usage may need several shards")
 	case request.Write != nil && request.Write.Id == nil:
-		return newInvalidError("id is unset, but a direct write needs one")
+		return NewInvalidError("id is unset, but a direct write needs one")
 	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "" &&
 		!request.Write.Purge.GetSeal():
-		return newInvalidError("cutoff is 0, but a direct range delete needs one")
+		return NewInvalidError("cutoff is 0, but a direct range delete needs one")
 	}
 	return nil
 }
@@ -83,24 +83,24 @@ func (request *Request) Validate() *Error {
 // Validate returns an INVALID_ARGUMENT error if the write breaks a limit, or nil.
 func (request *WriteRequest) Validate() *Error {
 	if request.SealChange != nil {
-		return newInvalidError("seal_change is set, but only nodes may set it; call CreateSeal or RemoveSeal")
+		return NewInvalidError("seal_change is set, but only nodes may set it; call CreateSeal or RemoveSeal")
 	}
 	if len(request.Mutations)+len(request.RangeDeletes) == 0 {
-		return newInvalidError("write has 0 mutations and 0 range_deletes, expected at least 1 of either")
+		return NewInvalidError("write has 0 mutations and 0 range_deletes, expected at least 1 of either")
 	}
 	if size := request.GetBatchBytes(); size > MaxBatchBytes {
-		return newInvalidError("batch has %d bytes, above the limit of %d", size, MaxBatchBytes)
+		return NewInvalidError("batch has %d bytes, above the limit of %d", size, MaxBatchBytes)
 	}
 	for index, mutation := range request.Mutations {
 		if failure := mutation.validate(); failure != nil {
-			return newInvalidError("mutations[%d].%s", index, failure.Message)
+			return NewInvalidError("mutations[%d].%s", index, failure.Message)
 		}
 	}
 	if key := findDuplicateKey(request.Mutations); key != nil {
-		return newInvalidError("mutations has the key %s more than once", quoteKey(key))
+		return NewInvalidError("mutations has the key %s more than once", quoteKey(key))
 	}
 	if int64(request.HomePosition) > int64(len(request.Mutations)) {
-		return newInvalidError("home_position is %d, expected at most %d, the number of mutations", request.HomePosition, len(request.Mutations))
+		return NewInvalidError("home_position is %d, expected at most %d, the number of mutations", request.HomePosition, len(request.Mutations))
 	}
 	if failure := request.validateRangeDeletes(); failure != nil {
 		return failure
@@ -131,7 +131,7 @@ func (request *GetRequest) Validate() *Error {
 // Validate returns an INVALID_ARGUMENT error if the scan breaks a limit, or nil.
 func (request *ScanRequest) Validate() *Error {
 	if request.KeysOnly && request.CountOnly {
-		return newInvalidError("keys_only and count_only are both set, expected at most one")
+		return NewInvalidError("keys_only and count_only are both set, expected at most one")
 	}
 	if failure := request.Span.Validate("span"); failure != nil {
 		return failure
@@ -142,10 +142,10 @@ func (request *ScanRequest) Validate() *Error {
 // Validate returns an INVALID_ARGUMENT error if the spans break a limit, or nil.
 func (request *GetTimestampRequest) Validate() *Error {
 	if len(request.Spans) == 0 {
-		return newInvalidError("spans has 0 elements, expected at least 1")
+		return NewInvalidError("spans has 0 elements, expected at least 1")
 	}
 	if size := getSpanBytes(request.Spans); size > MaxBatchBytes {
-		return newInvalidError("spans has %d bytes, above the limit of %d", size, MaxBatchBytes)
+		return NewInvalidError("spans has %d bytes, above the limit of %d", size, MaxBatchBytes)
 	}
 	if failure := validateCutoffTimeout("cutoff_timeout_nanoseconds", request.CutoffTimeoutNanoseconds); failure != nil {
 		return failure
@@ -157,7 +157,7 @@ func (request *GetTimestampRequest) Validate() *Error {
 // inverted or unbounded without its flag, or nil.
 func (span *Span) Validate(parameter string) *Error {
 	if span == nil {
-		return newInvalidError("%s is unset", parameter)
+		return NewInvalidError("%s is unset", parameter)
 	}
 	if failure := validateBound(parameter, "start", span.Start, span.UnboundedStart); failure != nil {
 		return failure
@@ -166,7 +166,7 @@ func (span *Span) Validate(parameter string) *Error {
 		return failure
 	}
 	if span.GetKeySpan().IsEmpty() {
-		return newInvalidError("%s is empty or inverted: start %s is not below end %s",
+		return NewInvalidError("%s is empty or inverted: start %s is not below end %s",
 			parameter, quoteKey(span.Start), quoteKey(span.End))
 	}
 	return nil
@@ -175,11 +175,11 @@ func (span *Span) Validate(parameter string) *Error {
 func validateBound(parameter, name string, bound []byte, isUnbounded bool) *Error {
 	switch {
 	case isUnbounded && len(bound) > 0:
-		return newInvalidError("%s.%s is %s, but unbounded_%s is set", parameter, name, quoteKey(bound), name)
+		return NewInvalidError("%s.%s is %s, but unbounded_%s is set", parameter, name, quoteKey(bound), name)
 	case !isUnbounded && len(bound) == 0:
-		return newInvalidError("%s.%s is empty; set unbounded_%s for a span without that bound", parameter, name, name)
+		return NewInvalidError("%s.%s is empty; set unbounded_%s for a span without that bound", parameter, name, name)
 	case len(bound) > MaxKeyBytes+1: // The successor of the longest key is a valid bound.
-		return newInvalidError("%s.%s has %d bytes, above the limit of %d", parameter, name, len(bound), MaxKeyBytes+1)
+		return NewInvalidError("%s.%s has %d bytes, above the limit of %d", parameter, name, len(bound), MaxKeyBytes+1)
 	}
 	return nil
 }
@@ -204,9 +204,9 @@ func getSpanBytes(spans []*Span) int {
 func (mutation *Mutation) validate() *Error {
 	switch size := len(mutation.GetValue()); {
 	case size > MaxValueBytes:
-		return newInvalidError("value has %d bytes, above the limit of %d", size, MaxValueBytes)
+		return NewInvalidError("value has %d bytes, above the limit of %d", size, MaxValueBytes)
 	case size > 0 && mutation.Delete:
-		return newInvalidError("value has %d bytes, but delete is set", size)
+		return NewInvalidError("value has %d bytes, but delete is set", size)
 	}
 	return validateKey("key", mutation.GetKey())
 }
@@ -231,19 +231,19 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 	name, argument := request.Purge.GetName(), request.Purge.GetCutoffArgument()
 	switch {
 	case len(request.RangeDeletes) == 0 && request.Cutoff != 0:
-		return newInvalidError("cutoff is %d, but the write has no range_deletes", request.Cutoff)
+		return NewInvalidError("cutoff is %d, but the write has no range_deletes", request.Cutoff)
 	case len(name) > MaxPurgeNameBytes:
-		return newInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
+		return NewInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
 	case request.Purge.GetClaimsOnly() && (name == "" || request.Purge.Seal):
-		return newInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
+		return NewInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
 	case request.Purge.GetKeepsClaim() && (name == "" || request.Purge.Seal):
-		return newInvalidError("purge.keeps_claim is set, but needs purge.name and excludes purge.seal")
+		return NewInvalidError("purge.keeps_claim is set, but needs purge.name and excludes purge.seal")
 	case request.Purge != nil && request.Purge.SealName != nil:
-		return newInvalidError("purge.seal_name is set, but a seal takes its name from purge.name")
+		return NewInvalidError("purge.seal_name is set, but a seal takes its name from purge.name")
 	case request.Purge.GetReleasesClaim() && !request.Purge.ClaimsOnly:
-		return newInvalidError("purge.releases_claim is set, but needs purge.claims_only")
+		return NewInvalidError("purge.releases_claim is set, but needs purge.claims_only")
 	case len(argument) > MaxPurgeNameBytes:
-		return newInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
+		return NewInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
 	}
 	if failure := cmp.Or(ValidateText("purge.name", name), ValidateText("purge.cutoff_argument", argument)); failure != nil {
 		return failure
@@ -265,11 +265,11 @@ func (precondition *Precondition) validate() *Error {
 		return nil
 	}
 	if precondition.IfNotPurged != nil || precondition.SourceTimestamp != 0 {
-		return newInvalidError("precondition has if_not_purged or source_timestamp, which could restore deleted rows; " +
+		return NewInvalidError("precondition has if_not_purged or source_timestamp, which could restore deleted rows; " +
 			"use Loads.LoadRows, or the import command of this release")
 	}
 	if precondition.IfAbsent == (precondition.IfTimestamp != 0) {
-		return newInvalidError("precondition has if_absent %t and if_timestamp %d, expected exactly one of them",
+		return NewInvalidError("precondition has if_absent %t and if_timestamp %d, expected exactly one of them",
 			precondition.IfAbsent, precondition.IfTimestamp)
 	}
 	if failure := validateKey("precondition.key", precondition.Key); failure != nil {
@@ -284,10 +284,10 @@ func (request *WriteRequest) validateID() *Error {
 	case id == nil:
 		return nil
 	case id.ClientId == 0 || id.Sequence == 0 || id.Timestamp == 0:
-		return newInvalidError("id has client_id %d, sequence %d and timestamp %d, expected none to be 0",
+		return NewInvalidError("id has client_id %d, sequence %d and timestamp %d, expected none to be 0",
 			id.ClientId, id.Sequence, id.Timestamp)
 	case request.LowestUnansweredSequence > id.Sequence:
-		return newInvalidError("lowest_unanswered_sequence is %d, above id.sequence %d",
+		return NewInvalidError("lowest_unanswered_sequence is %d, above id.sequence %d",
 			request.LowestUnansweredSequence, id.Sequence)
 	}
 	return validateTimestamp("id.timestamp", id.Timestamp)
@@ -295,10 +295,10 @@ func (request *WriteRequest) validateID() *Error {
 
 func validateKey(parameter string, key []byte) *Error {
 	if len(key) == 0 {
-		return newInvalidError("%s has 0 bytes, expected at least 1", parameter)
+		return NewInvalidError("%s has 0 bytes, expected at least 1", parameter)
 	}
 	if len(key) > MaxKeyBytes {
-		return newInvalidError("%s has %d bytes, above the limit of %d", parameter, len(key), MaxKeyBytes)
+		return NewInvalidError("%s has %d bytes, above the limit of %d", parameter, len(key), MaxKeyBytes)
 	}
 	return nil
 }
@@ -306,7 +306,7 @@ func validateKey(parameter string, key []byte) *Error {
 // validateTimestamp accepts zero, which means none.
 func validateTimestamp(parameter string, timestamp uint64) *Error {
 	if timestamp != 0 && hlc.Timestamp(timestamp) < hlc.MinValidTimestamp {
-		return newInvalidError("%s is %d, below the limit of %d (2020-01-01); timestamps are Unix nanoseconds",
+		return NewInvalidError("%s is %d, below the limit of %d (2020-01-01); timestamps are Unix nanoseconds",
 			parameter, timestamp, uint64(hlc.MinValidTimestamp))
 	}
 	return nil
@@ -317,8 +317,4 @@ func quoteKey(key []byte) string {
 		return fmt.Sprintf("%q... (%d bytes)", key[:maxQuotedKeyBytes], len(key))
 	}
 	return fmt.Sprintf("%q", key)
-}
-
-func newInvalidError(format string, arguments ...any) *Error {
-	return NewError(ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
 }

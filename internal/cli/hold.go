@@ -7,7 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 )
 
 func init() { registerCommand(groupData, newHoldCommand) }
@@ -59,7 +59,7 @@ func newHoldCreateCommand(app *app) *cobra.Command {
 				return err
 			}
 			request := &pb.CreateHoldRequest{Name: name, Span: pb.NewSpan(span)}
-			if failure := purge.ValidateHold(request); failure != nil {
+			if failure := hold.ValidateRequest(request); failure != nil {
 				return newInputError("--name: %s", failure.Message)
 			}
 			purges, err := app.connectPurges()
@@ -123,7 +123,7 @@ func newHoldReleaseCommand(app *app) *cobra.Command {
 		Short: "End a hold, so that the rows that it kept are erased",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if failure := purge.ValidateHold(&pb.CreateHoldRequest{Name: arguments[0], Span: pb.NewSpan(keyspan.Span{})}); failure != nil {
+			if failure := hold.ValidateRequest(&pb.CreateHoldRequest{Name: arguments[0], Span: pb.NewSpan(keyspan.Span{})}); failure != nil {
 				return failure
 			}
 			purges, err := app.connectPurges()

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 // The home's leader and one more node die at moments that are spread over the receipt's publication.
@@ -34,7 +34,7 @@ func TestReceiptReachesTheDirectoryThroughLeaderFailures(t *testing.T) {
 }
 
 func (cluster *testCluster) listReceipts(t *testing.T, entry *testNode) *pb.ListPurgesResponse {
-	catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
+	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
 		entry.process.Post(func() { entry.Coordinator.ServeDirectory(request, func(result *pb.Response) { response = result }) })
 		cluster.waitUntil(func() bool { return response != nil })
 		require.Nil(t, response.Error)

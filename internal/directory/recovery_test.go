@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -134,7 +134,7 @@ func TestShardsDropAHoldThatARecoveryOfTheDirectoryGaveUp(t *testing.T) {
 	cluster.giveUpChanges(func() {
 		via := cluster.nodes[0]
 		_, failure := await(cluster, via, func(done func(*pb.Hold, *pb.Error)) {
-			via.Purges.CreateHold(&pb.CreateHoldRequest{Name: "given-up", Span: pb.NewSpan(keyspan.Span{})}, purge.HoldOwner{}, done)
+			via.Purges.Holds.CreateHold(&pb.CreateHoldRequest{Name: "given-up", Span: pb.NewSpan(keyspan.Span{})}, hold.Owner{}, done)
 		})
 		require.Nil(t, failure)
 		cluster.waitUntil("the shard has the hold", 5*time.Second, hasHold)

@@ -6,7 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -110,10 +110,10 @@ func (attempt *attempt) readReceipts(after, through hlc.Timestamp, selectCutoff 
 		next()
 		return
 	}
-	query := purge.CutoffQuery{
+	query := receipt.CutoffQuery{
 		Keys: attempt.keys, CommittedAfter: after, CommittedThrough: through, ExemptIDs: attempt.request.UndonePurgeIds,
 	}
-	options.Receipts.FindCutoffs(query, func(cutoffs purge.Cutoffs, failure *pb.Error) {
+	options.Receipts.FindCutoffs(query, func(cutoffs receipt.Cutoffs, failure *pb.Error) {
 		for index, found := range cutoffs.ByKey {
 			cutoff := selectCutoff(&attempt.histories[index])
 			*cutoff = max(*cutoff, found)

@@ -9,7 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -29,9 +29,9 @@ type Replicas interface {
 	GetResolvedTimestamps() map[identity.ShardID]hlc.Timestamp
 }
 
-// Receipts is the part of purge.Service that loads use.
+// Receipts is the part of receipt.Service that loads use.
 type Receipts interface {
-	FindCutoffs(query purge.CutoffQuery, done func(purge.Cutoffs, *pb.Error))
+	FindCutoffs(query receipt.CutoffQuery, done func(receipt.Cutoffs, *pb.Error))
 	FindUndoneReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error))
 }
 

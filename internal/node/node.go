@@ -140,7 +140,7 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator.SetShardLoader(load.New(load.Options{
 		HasPredecessor: len(config.Recovery.History) > 0,
 		NodeID:         nodeID, Replicas: loadReplicas{node.Store, node.Store.Inspector},
-		Receipts: node.Purges, WaitForReceipts: node.Coordinator.WaitForReceipts,
+		Receipts: node.Purges.Receipts, WaitForReceipts: node.Coordinator.WaitForReceipts,
 		Authorize: node.authorizeLoad,
 	}).LoadIntoShard)
 	return node, nil

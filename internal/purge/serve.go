@@ -6,6 +6,8 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge/named"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -17,13 +19,13 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 		write.Purge = cmp.Or(write.Purge, &pb.PurgeOptions{})
 		write.Purge.ListsKeys = true
 	}
-	switch refusal := cmp.Or(pb.RequireFence(write), requireClaim(write)); {
+	switch refusal := cmp.Or(pb.RequireFence(write), named.RequireClaim(write)); {
 	case refusal != nil:
 		respond(&pb.Response{Error: refusal})
 	case write.Purge.GetSeal():
 		service.sealAndPurge(write, respond)
 	case write.Purge.GetName() != "":
-		service.newNamedWrite(write, respond).runAttempt()
+		service.names.ServeWrite(write, respond)
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
 	case write.Cutoff != 0:
@@ -34,24 +36,10 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 				respond(response)
 				return
 			}
-			write = copyWrite(write, write.Id, write.LowestUnansweredSequence, response.GetTimestamp.Timestamp)
+			write = shardpb.CopyWrite(write, write.Id, write.LowestUnansweredSequence, response.GetTimestamp.Timestamp)
 			service.ServePurge(&pb.Request{Write: write}, respond, serve)
 		})
 	}
-}
-
-// requireClaim refuses a named write that is not one of the steps of a run. A node cannot tell whether its refusal of such a
-// write has arrived, and so whether the name must keep the cutoff.
-func requireClaim(write *pb.WriteRequest) *pb.Error {
-	switch options := write.Purge; {
-	case options.GetName() == "":
-	case !options.Seal && !options.ClaimsOnly && !options.KeepsClaim:
-		return newInvalidError("purge.name is %q, but neither purge.claims_only nor purge.keeps_claim is set; "+
-			"upgrade the client, or claim the name before the write", options.Name)
-	case options.RunId == 0:
-		return newInvalidError("purge.name is %q, but purge.run_id is 0; upgrade the client, or give each run a random ID", options.Name)
-	}
-	return nil
 }
 
 // admitPurge calls send if write is within the limits, and otherwise responds. The limits do not apply to
@@ -78,7 +66,7 @@ func (service *Service) admitPurge(write *pb.WriteRequest, respond store.Respond
 			refuseIfFinal()
 		})
 	}
-	service.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), func(failure *pb.Error) {
+	service.Limits.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), func(failure *pb.Error) {
 		if refusal = failure; refusal == nil && !isDone {
 			isDone = true
 			send()
@@ -87,22 +75,15 @@ func (service *Service) admitPurge(write *pb.WriteRequest, respond store.Respond
 	})
 }
 
-func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
-	return &pb.WriteRequest{
-		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff, AfterTimestamp: write.AfterTimestamp,
-		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
-	}
-}
-
 // CheckPurge reports what ServePurge would do with write, and changes nothing.
 // The write has a cutoff, requires a claim, seals, or has no range deletes.
 func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPurgeResponse, *pb.Error)) {
 	if write.Purge.GetSeal() && write.Cutoff == 0 {
-		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
+		service.Seals.FindCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
 			if failure != nil {
 				done(nil, failure)
 			} else {
-				service.CheckPurge(copyWrite(write, write.Id, 0, cutoff), done)
+				service.CheckPurge(shardpb.CopyWrite(write, write.Id, 0, cutoff), done)
 			}
 		})
 		return
@@ -120,7 +101,26 @@ func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPu
 		validate(&pb.CheckPurgeResponse{Cutoff: write.Cutoff})
 		return
 	}
-	service.newNamedWrite(write, func(response *pb.Response) {
+	service.names.PreviewWrite(write, func(response *pb.Response) {
 		done(&pb.CheckPurgeResponse{Cutoff: response.Write.GetCutoff(), EarlierPurgeId: response.Write.GetPurgeId()}, response.Error)
-	}).previewRun(validate)
+	}, validate)
+}
+
+// sealAndPurge serves a purge with a seal, which is one write that its home shard commits or aborts as a whole.
+func (service *Service) sealAndPurge(request *pb.WriteRequest, respond store.Responder) {
+	service.Seals.FindCutoff(request.RangeDeletes, func(now uint64, failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		write := shardpb.CopyWrite(request, request.Id, request.LowestUnansweredSequence, now) // This cutoff serves only the limits.
+		switch send := func() { service.Seals.SendPurge(write, respond) }; {
+		case write.Purge.Name != "":
+			service.names.ServeWrite(write, respond)
+		case write.Purge.AllowLarge:
+			send()
+		default:
+			service.admitPurge(write, respond, send)
+		}
+	})
 }

@@ -1,7 +1,5 @@
-// Package purge implements what surrounds a range delete: its limits, its receipt and name, the
-// report of its erasure, and the GC holds that delay it.
-//
-// Service runs on every node's loop. Catalog blocks, and serves operators' requests.
+// Package purge admits range deletes, and owns the purge settings. It assembles the features around a purge, which
+// are its subpackages.
 package purge
 
 import (
@@ -15,10 +13,14 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge/hold"
+	"github.com/wilvane/tidemark/internal/purge/limit"
+	"github.com/wilvane/tidemark/internal/purge/named"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
+	"github.com/wilvane/tidemark/internal/purge/requestid"
+	"github.com/wilvane/tidemark/internal/purge/seal"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -40,82 +42,62 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// Stats describes a node's purge service.
+// Stats describes a node's purge features.
 type Stats struct {
-	PublishedReceiptCount, MeasuredCount, RefusedCount uint64
-	// UnpublishedReceiptCount covers the shards that the node leads.
-	UnpublishedReceiptCount, HoldCount int
+	limitStats
+	receipt.Stats
+	HoldCount int
 }
+
+type limitStats = limit.Stats
 
 // Service is one node's part of the purge features. It belongs to the node's loop.
 type Service struct {
-	options Options
+	Limits   *limit.Checker
+	Holds    *hold.Manager
+	Seals    *seal.Service
+	Receipts *receipt.Service
+	names    *named.Service
+	options  Options
 	// settings is immutable, and has its defaults filled in.
 	settings *pb.PurgeSettings
-	// loggedLimits are the newest that the node has read from a shard, or nil.
-	loggedLimits *shardpb.PurgeLimits
-	// policy is immutable, and nil until the node knows the cluster's.
-	policy    *shardpb.GCPolicy
-	holds     holdMaintenance
-	publisher publisher
-	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
-	markedThrough map[string]hlc.Timestamp
-	runningTime   runningTime
-	isExpiring    bool
-	partialExpiry partialExpiry
-	undone        undoneCache
-	stats         Stats
 }
 
 // New returns a service that observes options.Store. It is called before the loop runs.
 func New(options Options) *Service {
-	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{}), markedThrough: map[string]hlc.Timestamp{}}
-	service.holds.isRunning = map[holdTask]bool{}
-	service.partialExpiry.service = service
-	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
-	measureMethod.Handle(options.Endpoint, service.handleMeasure)
-	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
+	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{})}
+	requestIDs := requestid.Source{Clock: options.Clock, Random: options.Random}
+	service.Limits = limit.NewChecker(limit.Options{
+		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Store: options.Store,
+		Coordinator: options.Coordinator, Routes: options.Routes, GetConfiguredLimits: service.getConfiguredLimits,
+	})
+	service.Holds = hold.NewManager(hold.Options{
+		History: options.History, ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock,
+		Coordinator: options.Coordinator, Directory: options.Directory, Routes: options.Routes, Logger: options.Logger,
+		GetLegacyHolds: func() []*pb.GCHold { return service.settings.Holds }, OnPolicy: options.Store.Erasure.SetPolicy,
+	})
+	service.Seals = seal.NewService(seal.Options{
+		Loop: options.Loop, Coordinator: options.Coordinator, RequestIDs: requestIDs, Random: options.Random,
+	})
+	service.Receipts = receipt.NewService(receipt.Options{
+		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,
+		Coordinator: options.Coordinator, Directory: options.Directory, Holds: service.Holds, Logger: options.Logger,
+		GetRetention:  func() time.Duration { return time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second },
+		SyncRetention: func(done func(*pb.Error)) { options.Directory.SyncSetting(settingName, done) },
+	})
+	service.names = named.NewService(named.Options{
+		Names: service.Receipts, Coordinator: options.Coordinator, Directory: options.Directory, RequestIDs: requestIDs,
+		ValidatePurge: service.validatePurge, SendPurge: service.Seals.SendPurge,
+	})
 	options.Loop.Post(func() {
 		options.Directory.WatchSetting(settingName, service.observeSettings)
-		options.Directory.WatchSetting(policySettingName, service.observePolicy)
-		service.runPolicyTick()
-		service.scheduleRetention()
+		service.Holds.Start()
+		service.Receipts.Start()
 	})
 	return service
 }
 
 // GetStats returns the current counters.
 func (service *Service) GetStats() Stats {
-	stats := service.stats
-	stats.HoldCount = len(service.policy.GetHolds())
-	for _, shard := range service.publisher.shards {
-		stats.UnpublishedReceiptCount += len(shard.receipts)
-	}
-	return stats
-}
-
-// mergeSpans returns the keys of validated spans as sorted, disjoint spans.
-func mergeSpans(spans []*pb.Span) []*pb.Span {
-	converted := make([]keyspan.Span, len(spans))
-	for index, span := range spans {
-		converted[index] = span.GetKeySpan()
-	}
-	var merged []*pb.Span
-	for _, span := range keyspan.Merge(converted) {
-		merged = append(merged, pb.NewSpan(span))
-	}
-	return merged
-}
-
-func newInvalidError(format string, arguments ...any) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
-}
-
-// mustMarshal encodes a message that the program built, which cannot fail.
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return encoded
+	return Stats{service.Limits.GetStats(), service.Receipts.GetStats(), service.Holds.CountHolds()}
 }

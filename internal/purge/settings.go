@@ -7,6 +7,8 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge/hold"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // The defaults and limits of the settings.
@@ -35,14 +37,19 @@ func (service *Service) observeSettings(value []byte) {
 	service.settings = addDefaults(settings)
 }
 
+func (service *Service) getConfiguredLimits() *shardpb.PurgeLimits {
+	version := service.options.Directory.GetSettingVersion(settingName)
+	return &shardpb.PurgeLimits{Version: version, MaxBytes: service.settings.MaxBytes, MaxShardCount: service.settings.MaxShardCount}
+}
+
 // GetSettings returns the node's copy of the settings and the GC policy.
 func (service *Service) GetSettings() *pb.PurgeSettings {
-	stored, retention := service.settings, service.GetRetention()
+	stored, retention := service.settings, service.Holds.GetRetention()
 	settings := &pb.PurgeSettings{
 		MaxBytes: stored.MaxBytes, MaxShardCount: stored.MaxShardCount, ReceiptRetentionSeconds: stored.ReceiptRetentionSeconds,
 		HistorySeconds: retention.History.Seconds(), ErasureDeadlineSeconds: retention.ErasureDeadline.Seconds(),
 	}
-	for _, hold := range service.ListHolds() {
+	for _, hold := range service.Holds.ListHolds() {
 		settings.Holds = append(settings.Holds,
 			&pb.GCHold{Id: hold.Name, Timestamp: hold.Timestamp, ExpirationTimestamp: hold.ExpirationTimestamp, Principal: hold.Principal})
 	}
@@ -58,23 +65,23 @@ func (service *Service) ChangeSettings(change *pb.ChangePurgeSettingsRequest, pr
 			service.changeLimits(change, principal, done)
 		}
 	}
-	hold := &pb.CreateHoldRequest{
+	request := &pb.CreateHoldRequest{
 		Name: change.HoldId, Span: pb.NewSpan(keyspan.Span{}), Timestamp: change.HoldTimestamp, DurationSeconds: change.HoldSeconds, Fence: change.Fence,
 	}
-	switch failure := validateChange(change, hold); {
+	switch failure := validateChange(change, request); {
 	case failure != nil || change.HoldId == "":
 		changeLimits(nil, failure)
 	case change.HoldSeconds > 0:
-		service.CreateHold(hold, HoldOwner{Principal: principal}, changeLimits)
+		service.Holds.CreateHold(request, hold.Owner{Principal: principal}, changeLimits)
 	default:
-		service.ReleaseHold(&pb.ReleaseHoldRequest{Name: change.HoldId, Fence: change.Fence}, principal, requireExpiration, changeLimits)
+		service.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: change.HoldId, Fence: change.Fence}, principal, requireExpiration, changeLimits)
 	}
 }
 
 // requireExpiration keeps the means to release an export's hold from releasing a legal hold.
 func requireExpiration(hold *pb.Hold) *pb.Error {
 	if hold.ExpirationTimestamp == 0 {
-		return newInvalidError("the hold %q does not expire, so only 'tidemark hold release' or ReleaseHold ends it", hold.Name)
+		return pb.NewInvalidError("the hold %q does not expire, so only 'tidemark hold release' or ReleaseHold ends it", hold.Name)
 	}
 	return nil
 }
@@ -88,7 +95,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 		settings.MaxBytes = cmp.Or(change.MaxBytes, settings.MaxBytes)
 		settings.MaxShardCount = cmp.Or(change.MaxShardCount, settings.MaxShardCount)
 		settings.ReceiptRetentionSeconds = cmp.Or(change.ReceiptRetentionSeconds, settings.ReceiptRetentionSeconds)
-		return mustMarshal(settings), nil
+		return shardpb.MustMarshal(settings), nil
 	}
 	var fenced *directory.Change
 	if change.MaxBytes != 0 || change.MaxShardCount != 0 || change.ReceiptRetentionSeconds != 0 {
@@ -98,7 +105,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 		if settings := service.GetSettings(); failure != nil || change.MaxBytes == 0 && change.MaxShardCount == 0 {
 			done(settings, failure)
 		} else {
-			service.logLimits(func(failure *pb.Error) { done(settings, failure) })
+			service.Limits.LogLimits(func(failure *pb.Error) { done(settings, failure) })
 		}
 	}
 	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) {
@@ -106,7 +113,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 			finish(failure)
 			return
 		}
-		service.fenceExpiry(func(failure *pb.Error) {
+		service.Receipts.FenceExpiry(func(failure *pb.Error) {
 			if failure != nil {
 				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 					"the retention is stored, but an expiry by the previous one may be in progress; repeat the call: %s", failure.Message)
@@ -116,14 +123,14 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 	})
 }
 
-func validateChange(change *pb.ChangePurgeSettingsRequest, hold *pb.CreateHoldRequest) *pb.Error {
+func validateChange(change *pb.ChangePurgeSettingsRequest, request *pb.CreateHoldRequest) *pb.Error {
 	switch {
 	case change.ReceiptRetentionSeconds > uint64(MaxReceiptRetention/time.Second):
-		return newInvalidError("receipt_retention_seconds is %d, above the limit of %d", change.ReceiptRetentionSeconds, MaxReceiptRetention/time.Second)
+		return pb.NewInvalidError("receipt_retention_seconds is %d, above the limit of %d", change.ReceiptRetentionSeconds, MaxReceiptRetention/time.Second)
 	case change.HoldSeconds > 0 && change.HoldTimestamp == 0:
-		return newInvalidError("hold_timestamp is 0, expected a timestamp in Unix nanoseconds")
+		return pb.NewInvalidError("hold_timestamp is 0, expected a timestamp in Unix nanoseconds")
 	case change.HoldSeconds > 0:
-		return ValidateHold(hold)
+		return hold.ValidateRequest(request)
 	}
 	return nil
 }

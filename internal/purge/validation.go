@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // validatePurge checks the ID, the cutoff and the limits of a write that has no result yet, and changes nothing.
@@ -20,7 +21,7 @@ func (service *Service) validatePurge(write *pb.WriteRequest, cutoff uint64, don
 			if failure != nil || write.Purge.GetAllowLarge() || write.IsKeyPurge() {
 				done(failure)
 			} else {
-				service.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)
+				service.Limits.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)
 			}
 		})
 	})
@@ -38,7 +39,7 @@ func (service *Service) validateRequestID(write *pb.WriteRequest, done func(*pb.
 	}
 	// The answer to an expired ID has the required timestamp.
 	expiredID := &pb.RequestId{ClientId: write.Id.ClientId, Sequence: math.MaxUint64, Timestamp: 1}
-	service.options.Coordinator.FindResult(copyWrite(write, expiredID, 0, write.Cutoff), func(result *pb.Response, failure *pb.Error) {
+	service.options.Coordinator.FindResult(shardpb.CopyWrite(write, expiredID, 0, write.Cutoff), func(result *pb.Response, failure *pb.Error) {
 		if failure == nil && result.GetError().GetTimestamp() != write.Id.Timestamp {
 			failure = refusal
 		}
@@ -57,7 +58,7 @@ func (service *Service) validateCutoff(homeKey []byte, cutoff uint64, done func(
 		case pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
 			done(nil)
 		case pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
-			done(newInvalidError("cutoff is not a readable timestamp: %s", failure.Message))
+			done(pb.NewInvalidError("cutoff is not a readable timestamp: %s", failure.Message))
 		default:
 			done(failure)
 		}

@@ -28,7 +28,7 @@ func TestCheckOfHoldsCoversTheStatedExpiration(t *testing.T) {
 	scenario.holdLatestWrite(10 * time.Second)
 	// The check does not learn of this release, so it stands for an early expiration.
 	_, failure := callPurges(scenario, scenario.machines[0], func(service *purge.Service, done func(*pb.Hold, *pb.Error)) {
-		service.ReleaseHold(&pb.ReleaseHoldRequest{Name: "export"}, "", func(*pb.Hold) *pb.Error { return nil }, done)
+		service.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: "export"}, "", func(*pb.Hold) *pb.Error { return nil }, done)
 	})
 	require.Nil(t, failure)
 	scenario.runFor(9 * time.Second)
@@ -53,7 +53,7 @@ func TestFastCountdownAndSkewShortenAHold(t *testing.T) {
 	scenario.clockRate, scenario.clockSkew = 2, skew
 	scenario.holdLatestWrite(duration)
 	setClocks(skew)
-	isExpired := func() bool { return len(scenario.machines[0].node.Purges.ListHolds()) == 0 }
+	isExpired := func() bool { return len(scenario.machines[0].node.Purges.Holds.ListHolds()) == 0 }
 	scenario.runFor(duration - 2*skew - 50*time.Millisecond)
 	require.False(t, isExpired())
 	require.True(t, scenario.runUntil(isExpired, 2*skew))

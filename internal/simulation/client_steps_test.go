@@ -33,7 +33,7 @@ func (cluster *cluster) serveWithSteps(gateway *node.Node, write *pb.WriteReques
 	}
 	switch {
 	case pb.RequireFence(write) != nil:
-		gateway.Purges.IssueSealFence(write.RangeDeletes, func(fence *pb.Fence, failure *pb.Error) {
+		gateway.Purges.Seals.IssueSealFence(write.RangeDeletes, func(fence *pb.Fence, failure *pb.Error) {
 			if failure != nil {
 				done(&pb.Response{Error: failure})
 				return
@@ -58,15 +58,15 @@ func changeSealWithFence(gateway *node.Node, user string, request *pb.SealReques
 	request = proto.CloneOf(request)
 	request.RemovesAll = isRemoval && request.Name == ""
 	if request.Fence != nil {
-		gateway.Purges.ChangeSeal(user, request, isRemoval, done)
+		gateway.Purges.Seals.ChangeSeal(user, request, isRemoval, done)
 		return
 	}
-	gateway.Purges.IssueSealFence([]*pb.Span{request.Span}, func(fence *pb.Fence, failure *pb.Error) {
+	gateway.Purges.Seals.IssueSealFence([]*pb.Span{request.Span}, func(fence *pb.Fence, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 			return
 		}
 		request.Fence = fence
-		gateway.Purges.ChangeSeal(user, request, isRemoval, done)
+		gateway.Purges.Seals.ChangeSeal(user, request, isRemoval, done)
 	})
 }

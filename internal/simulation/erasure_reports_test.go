@@ -10,7 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -40,14 +40,14 @@ func TestDelayedReportDoesNotCountAsARestoredDisk(t *testing.T) {
 	})
 }
 
-func (scenario *scenario) getErasureTime(receipt *pb.Purge) hlc.Timestamp {
+func (scenario *scenario) getErasureTime(erasedPurge *pb.Purge) hlc.Timestamp {
 	gateway := scenario.machines[0]
-	progress, failure := callPurges(scenario, gateway, (*purge.Service).GetProgress)
+	progress, failure := scenario.getErasureProgress(gateway)
 	require.Nil(scenario.t, failure)
-	catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		return scenario.serveDirectoryRequest(gateway, request)
 	}}
-	erased, err := catalog.RecordErasureTime(scenario.t.Context(), receipt, progress)
+	erased, err := catalog.RecordErasureTime(scenario.t.Context(), erasedPurge, progress)
 	require.NoError(scenario.t, err)
 	return erased
 }

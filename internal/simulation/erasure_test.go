@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -156,18 +156,18 @@ func TestRestoredDiskIsReportedAndErasedAtOnce(t *testing.T) {
 		backup := restored.disk.Clone()
 		scenario.waitUntilErased(commit)
 		describePurge := func() *pb.Purge {
-			receipt, observer := &pb.Purge{CommitTimestamp: uint64(commit)}, scenario.listVoters()[0]
+			described, observer := &pb.Purge{CommitTimestamp: uint64(commit)}, scenario.listVoters()[0]
 			_ = scenario.waitForCall(func(done func(*pb.Error)) {
 				observer.process.Post(func() {
-					observer.node.Purges.GetProgress(func(progress *purge.Progress, failure *pb.Error) {
+					observer.node.Purges.Receipts.GetProgress(func(progress *receipt.Progress, failure *pb.Error) {
 						if failure == nil {
-							progress.DescribeErasure(receipt)
+							progress.DescribeErasure(described)
 						}
 						done(failure)
 					})
 				})
 			})
-			return receipt
+			return described
 		}
 		scenario.runFor(time.Second)
 		require.Equal(scenario.t, pb.PurgeState_PURGE_STATE_ERASED, describePurge().State)
@@ -179,10 +179,10 @@ func TestRestoredDiskIsReportedAndErasedAtOnce(t *testing.T) {
 		restored.process.SetStalled(env.TaskFlush, true)
 		scenario.runFor(3 * time.Second)
 		require.Positive(scenario.t, restored.countValue(write.Mutations[0].Value))
-		receipt := describePurge()
-		require.Equal(scenario.t, pb.PurgeState_PURGE_STATE_COMMITTED, receipt.State)
-		require.Equal(scenario.t, pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, receipt.Delays[0].Reason)
-		require.Equal(scenario.t, []uint32{uint32(restored.id)}, receipt.Delays[0].NodeIds)
+		described := describePurge()
+		require.Equal(scenario.t, pb.PurgeState_PURGE_STATE_COMMITTED, described.State)
+		require.Equal(scenario.t, pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, described.Delays[0].Reason)
+		require.Equal(scenario.t, []uint32{uint32(restored.id)}, described.Delays[0].NodeIds)
 
 		restored.process.SetStalled(env.TaskFlush, false)
 		scenario.runFor(15 * time.Second)

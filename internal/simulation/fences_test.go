@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -24,7 +24,7 @@ func (scenario *scenario) issueFence(gateway *machine, sealSpans ...*pb.Span) (f
 			done(failure)
 		}
 		if len(sealSpans) > 0 {
-			gateway.node.Purges.IssueSealFence(sealSpans, finish)
+			gateway.node.Purges.Seals.IssueSealFence(sealSpans, finish)
 		} else {
 			gateway.node.Directory.IssueFence(finish)
 		}
@@ -35,7 +35,7 @@ func (scenario *scenario) issueFence(gateway *machine, sealSpans ...*pb.Span) (f
 func (scenario *scenario) tryCreateHold(gateway *machine, name string, fence *pb.Fence) *pb.Error {
 	return scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
 		request := &pb.CreateHoldRequest{Name: name, Span: makeKeySpan(1, 2), Fence: fence}
-		gateway.node.Purges.CreateHold(request, purge.HoldOwner{Principal: "owner"}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+		gateway.node.Purges.Holds.CreateHold(request, hold.Owner{Principal: "owner"}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 	})
 }
 
@@ -109,14 +109,14 @@ func TestRevocationRefusesDelayedFencedChange(t *testing.T) {
 		require.Nil(scenario.t, scenario.tryCreateHold(gateway, "early", fence))
 		require.Nil(scenario.t, scenario.runOnGate(gateway, tenant.revokeRole))
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, scenario.tryCreateHold(gateway, "late", fence).GetCode())
-		require.Len(scenario.t, gateway.node.Purges.ListHolds(), 1)
+		require.Len(scenario.t, gateway.node.Purges.Holds.ListHolds(), 1)
 		scenario.releaseNamedHold(gateway, "early")
 	})
 }
 
 func (scenario *scenario) releaseNamedHold(gateway *machine, name string) {
 	require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
-		gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "owner", func(*pb.Hold) *pb.Error { return nil },
+		gateway.node.Purges.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "owner", func(*pb.Hold) *pb.Error { return nil },
 			func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 	}))
 }
@@ -145,7 +145,7 @@ func TestDeposedDirectoryLeaderConfirmsNoRead(t *testing.T) {
 		require.Nil(scenario.t, scenario.tryCreateHold(other, "case", nil))
 		scenario.world.SetFilter(nil)
 		require.Nil(scenario.t, scenario.runOnGate(deposed, func(_ *access.Gate, done func(*pb.Error)) { deposed.node.Directory.SyncRecords(done) }))
-		require.Len(scenario.t, deposed.node.Purges.ListHolds(), 1)
+		require.Len(scenario.t, deposed.node.Purges.Holds.ListHolds(), 1)
 		scenario.releaseNamedHold(other, "case")
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -53,12 +53,12 @@ func (scenario *scenario) servePurge(gateway *machine, write *pb.WriteRequest) *
 
 func (scenario *scenario) getPurgeState(gateway *machine, purgeID string) pb.PurgeState {
 	scenario.runFor(time.Second)
-	catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		return scenario.serveDirectoryRequest(gateway, request)
 	}}
 	receipt, err := catalog.FindByID(scenario.t.Context(), purgeID)
 	require.NoError(scenario.t, err)
-	progress, failure := callPurges(scenario, gateway, (*purge.Service).GetProgress)
+	progress, failure := scenario.getErasureProgress(gateway)
 	require.Nil(scenario.t, failure)
 	progress.DescribeErasure(receipt)
 	return receipt.State

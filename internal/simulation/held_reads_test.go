@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 )
 
 // requireReadCode reads key 8 at timestamp in every way, on a leader and on a follower.
@@ -43,10 +44,10 @@ func TestHeldRowsNeedTheirOwnPermission(t *testing.T) {
 	})
 	gateway, spans := scenario.machines[0], []*pb.Span{makeKeySpan(8, 10)}
 	scenario.addToRole(gateway, &pb.Role{Name: "readers", Users: []string{"app", "exporter", "lawyer"}, ReadSpans: spans})
-	createHold := func(request *pb.CreateHoldRequest, owner purge.HoldOwner) {
+	createHold := func(request *pb.CreateHoldRequest, owner hold.Owner) {
 		request.Span = spans[0]
 		_, failure := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.Hold, *pb.Error)) {
-			service.CreateHold(request, owner, done)
+			service.Holds.CreateHold(request, owner, done)
 		})
 		require.Nil(t, failure)
 	}
@@ -54,12 +55,12 @@ func TestHeldRowsNeedTheirOwnPermission(t *testing.T) {
 		require.Nil(t, scenario.serveWrite(gateway, &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff}).Error)
 	}
 
-	createHold(&pb.CreateHoldRequest{Name: "case"}, purge.HoldOwner{Principal: "lawyer"})
+	createHold(&pb.CreateHoldRequest{Name: "case"}, hold.Owner{Principal: "lawyer"})
 	beforeExport := scenario.servePut(gateway, 8)
 	purgeRow(beforeExport)
 	scenario.requireReadCode(codeSuccess, "app", beforeExport)
 	exportHold := &pb.CreateHoldRequest{Name: "export", Timestamp: beforeExport, DurationSeconds: 300}
-	exporter := purge.HoldOwner{Principal: "exporter", IsReader: true}
+	exporter := hold.Owner{Principal: "exporter", IsReader: true}
 	createHold(exportHold, exporter)
 	duringExport := scenario.servePut(gateway, 8)
 	purgeRow(duringExport)
@@ -70,7 +71,7 @@ func TestHeldRowsNeedTheirOwnPermission(t *testing.T) {
 
 	scenario.requireReadCode(codeSuccess, "exporter", duringExport)
 	scenario.requireReadCode(codeDenied, "exporter", beforeExport)
-	createHold(&pb.CreateHoldRequest{Name: "late", DurationSeconds: 300}, purge.HoldOwner{Principal: "lawyer"})
+	createHold(&pb.CreateHoldRequest{Name: "late", DurationSeconds: 300}, hold.Owner{Principal: "lawyer"})
 	for _, user := range []string{"app", "lawyer"} {
 		scenario.requireReadCode(codeDenied, user, beforeExport)
 		scenario.requireReadCode(codeDenied, user, duringExport)

@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 )
 
 // finalHoldName is the hold under which checkReplicas reads.
@@ -75,7 +75,7 @@ func (cluster *cluster) sendHold(request *pb.CreateHoldRequest, done func(*pb.Er
 		call.isDone, call.hold = true, hold
 		done(failure)
 	}
-	call.process = cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.CreateHold(request, purge.HoldOwner{}, finish) },
+	call.process = cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.Holds.CreateHold(request, hold.Owner{}, finish) },
 		func(failure *pb.Error) { finish(nil, failure) })
 }
 
@@ -88,7 +88,7 @@ func (cluster *cluster) releaseHold(name string, done func(*pb.Error)) {
 	var once sync.Once
 	finish := func(failure *pb.Error) { once.Do(func() { done(failure) }) }
 	cluster.callAnyNode(func(gateway *node.Node) {
-		gateway.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "", func(*pb.Hold) *pb.Error { return nil },
+		gateway.Purges.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "", func(*pb.Hold) *pb.Error { return nil },
 			func(_ *pb.Hold, failure *pb.Error) { finish(failure) })
 	}, finish)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 func configureHolds(parameters *parameters) {
@@ -27,6 +29,12 @@ func callPurges[Result any](scenario *scenario, gateway *machine, start func(*pu
 		})
 	})
 	return result, failure
+}
+
+func (scenario *scenario) getErasureProgress(gateway *machine) (*receipt.Progress, *pb.Error) {
+	return callPurges(scenario, gateway, func(service *purge.Service, done func(*receipt.Progress, *pb.Error)) {
+		service.Receipts.GetProgress(done)
+	})
 }
 
 // holdLatestWrite holds every key at the last acknowledged write.
@@ -47,7 +55,7 @@ func (scenario *scenario) purgeKeys(start, end int) *pb.Purge {
 }
 
 func (scenario *scenario) describeErasure(receipt *pb.Purge) *pb.Purge {
-	progress, failure := callPurges(scenario, scenario.listRunning()[0], (*purge.Service).GetProgress)
+	progress, failure := scenario.getErasureProgress(scenario.listRunning()[0])
 	require.Nil(scenario.t, failure)
 	described := &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp}
 	progress.DescribeErasure(described)
@@ -105,7 +113,7 @@ func TestHoldExpiresByElapsedTimeAlone(t *testing.T) {
 		failure := scenario.waitForCall(func(done func(*pb.Error)) { scenario.sendHold(request, done) })
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, failure.GetCode())
 		scenario.runFor(2 * time.Second)
-		require.Empty(scenario.t, scenario.machines[0].node.Purges.ListHolds())
+		require.Empty(scenario.t, scenario.machines[0].node.Purges.Holds.ListHolds())
 	})
 }
 
@@ -125,7 +133,7 @@ func TestHoldSurvivesALeaderWithAStalePolicy(t *testing.T) {
 		scenario.runFor(2 * time.Second)
 		scenario.transferLeader(firstShard, voters[1])
 		scenario.runFor(time.Second)
-		require.Empty(scenario.t, voters[1].node.Purges.ListHolds())
+		require.Empty(scenario.t, voters[1].node.Purges.Holds.ListHolds())
 		require.Nil(scenario.t, scenario.tryGet(1, heldTimestamp))
 	})
 }
@@ -164,7 +172,7 @@ func TestHoldFollowsSplitsAndMovesAndDelaysNoOtherErasure(t *testing.T) {
 		delays := scenario.describeErasure(heldPurge).Delays
 		require.Len(scenario.t, delays, 1)
 		require.Equal(scenario.t, "case", delays[0].HoldName)
-		require.Greater(scenario.t, spare.node.Purges.GetUnheldWatermark(), hlc.Timestamp(otherPurge.CommitTimestamp))
+		require.Greater(scenario.t, spare.node.Purges.Receipts.GetUnheldWatermark(), hlc.Timestamp(otherPurge.CommitTimestamp))
 
 		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.releaseHold("case", done) }))
 		scenario.requireErasure(heldPurge)
@@ -175,12 +183,12 @@ func TestHoldFollowsSplitsAndMovesAndDelaysNoOtherErasure(t *testing.T) {
 func TestHoldOfAFailedCallerIsCompleted(t *testing.T) {
 	runScenario(t, configureHolds, func(scenario *scenario) {
 		caller, request := scenario.machines[0], &pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.Span{})}
-		caller.process.Post(func() { caller.node.Purges.CreateHold(request, purge.HoldOwner{}, func(*pb.Hold, *pb.Error) {}) })
-		scenario.runUntil(func() bool { return len(caller.node.Purges.ListHolds()) > 0 }, time.Minute)
-		require.True(scenario.t, caller.node.Purges.ListHolds()[0].IsPending)
+		caller.process.Post(func() { caller.node.Purges.Holds.CreateHold(request, hold.Owner{}, func(*pb.Hold, *pb.Error) {}) })
+		scenario.runUntil(func() bool { return len(caller.node.Purges.Holds.ListHolds()) > 0 }, time.Minute)
+		require.True(scenario.t, caller.node.Purges.Holds.ListHolds()[0].IsPending)
 		caller.kill(forever)
 		scenario.runFor(10 * time.Second)
-		hold := scenario.machines[1].node.Purges.ListHolds()[0]
+		hold := scenario.machines[1].node.Purges.Holds.ListHolds()[0]
 		require.False(scenario.t, hold.IsPending)
 		require.Nil(scenario.t, scenario.tryGet(1, hlc.Timestamp(hold.Timestamp)))
 	})
@@ -194,7 +202,7 @@ func TestHoldOfAReaderMakesNoPurgeLate(t *testing.T) {
 		}
 		renewHold := func() pb.ErrorCode {
 			_, failure := callPurges(scenario, scenario.machines[0], func(service *purge.Service, done func(*pb.Hold, *pb.Error)) {
-				service.CreateHold(request, purge.HoldOwner{Principal: "app", IsReader: true}, done)
+				service.Holds.CreateHold(request, hold.Owner{Principal: "app", IsReader: true}, done)
 			})
 			return failure.GetCode()
 		}

@@ -144,10 +144,10 @@ func TestWritesResumeAfterManyClientsHadWrongClocks(t *testing.T) {
 	changeSeal := func(id *pb.RequestId, isRemoval bool) *pb.Error {
 		return scenario.waitForCall(func(done func(*pb.Error)) {
 			gateway.process.Post(func() {
-				gateway.node.Purges.IssueSealFence(listAllSpans(), func(fence *pb.Fence, failure *pb.Error) {
+				gateway.node.Purges.Seals.IssueSealFence(listAllSpans(), func(fence *pb.Fence, failure *pb.Error) {
 					require.Nil(t, failure)
 					request := &pb.SealRequest{Span: listAllSpans()[0], Id: id, Fence: fence, RemovesAll: isRemoval}
-					gateway.node.Purges.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+					gateway.node.Purges.Seals.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 				})
 			})
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/load"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
@@ -62,7 +62,7 @@ func (scenario *loadScenario) makeChunk(origin uint64) *pb.LoadRequest {
 	return &pb.LoadRequest{Rows: rows, AsOf: scenario.requireCutoff(scenario.machines[0])}
 }
 
-func (scenario *loadScenario) tryCreateJob(request *pb.CreateLoadJobRequest, owner purge.LoadJobOwner) (job *pb.LoadJob, _ *pb.Error) {
+func (scenario *loadScenario) tryCreateJob(request *pb.CreateLoadJobRequest, owner hold.LoadJobOwner) (job *pb.LoadJob, _ *pb.Error) {
 	failure := scenario.waitForCall(func(done func(*pb.Error)) {
 		scenario.createLoadJob(request, owner, func(created *pb.LoadJob, failure *pb.Error) { job = created; done(failure) })
 	})
@@ -71,7 +71,7 @@ func (scenario *loadScenario) tryCreateJob(request *pb.CreateLoadJobRequest, own
 
 // makeChunkOfJob is makeChunk with the as-of time of a new job called "job".
 func (scenario *loadScenario) makeChunkOfJob() *pb.LoadRequest {
-	job, failure := scenario.tryCreateJob(&pb.CreateLoadJobRequest{Name: "job", Span: scenario.span}, purge.LoadJobOwner{MayHold: true})
+	job, failure := scenario.tryCreateJob(&pb.CreateLoadJobRequest{Name: "job", Span: scenario.span}, hold.LoadJobOwner{MayHold: true})
 	require.Nil(scenario.t, failure)
 	chunk := scenario.makeChunk(oldOrigin)
 	chunk.AsOf = job.AsOf
@@ -176,7 +176,7 @@ func (scenario *loadScenario) startOnLeader(chunk *pb.LoadRequest, configure fun
 	leader := scenario.listVoters()[0]
 	options := load.Options{
 		Replicas: loadReplicas{leader.node.Store, leader.node.Store.Inspector},
-		Receipts: leader.node.Purges, WaitForReceipts: leader.node.Coordinator.WaitForReceipts,
+		Receipts: leader.node.Purges.Receipts, WaitForReceipts: leader.node.Coordinator.WaitForReceipts,
 		Authorize: func(identity.ShardID, string, []*pb.Row) *pb.Error { return nil },
 	}
 	configure(&options)

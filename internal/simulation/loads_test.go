@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/load"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -196,14 +197,16 @@ func TestLoadOfChunks(t *testing.T) {
 }
 
 func (scenario *loadScenario) listJobs() []*pb.LoadJob {
-	jobs, failure := callPurges(scenario.scenario, scenario.machines[0], (*purge.Service).ListLoadJobs)
+	jobs, failure := callPurges(scenario.scenario, scenario.machines[0], func(service *purge.Service, done func([]*pb.LoadJob, *pb.Error)) {
+		service.Holds.ListLoadJobs(done)
+	})
 	require.Nil(scenario.t, failure)
 	return jobs
 }
 
 func (scenario *loadScenario) endJob(refusal *pb.Error) (*pb.LoadJob, *pb.Error) {
 	return callPurges(scenario.scenario, scenario.machines[0], func(service *purge.Service, done func(*pb.LoadJob, *pb.Error)) {
-		service.EndLoadJob(&pb.EndLoadJobRequest{Name: "job"}, "", func(*pb.LoadJob) *pb.Error { return refusal }, done)
+		service.Holds.EndLoadJob(&pb.EndLoadJobRequest{Name: "job"}, "", func(*pb.LoadJob) *pb.Error { return refusal }, done)
 	})
 }
 
@@ -226,12 +229,12 @@ func TestLoadJob(t *testing.T) {
 		},
 		"is renewed, and expires": func(scenario *loadScenario) {
 			t, request := scenario.t, &pb.CreateLoadJobRequest{Name: "job", Span: scenario.span, DurationSeconds: 3}
-			created, _ := scenario.tryCreateJob(request, purge.LoadJobOwner{})
+			created, _ := scenario.tryCreateJob(request, hold.LoadJobOwner{})
 			scenario.runFor(2 * time.Second)
-			renewed, _ := scenario.tryCreateJob(request, purge.LoadJobOwner{})
+			renewed, _ := scenario.tryCreateJob(request, hold.LoadJobOwner{})
 			require.Equal(t, created.AsOf, renewed.AsOf)
 			wider := &pb.CreateLoadJobRequest{Name: "job", Span: pb.NewSpan(keyspan.Span{})}
-			_, failure := scenario.tryCreateJob(wider, purge.LoadJobOwner{})
+			_, failure := scenario.tryCreateJob(wider, hold.LoadJobOwner{})
 			require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, failure.GetCode())
 			scenario.runFor(2 * time.Second)
 			require.Len(t, scenario.listJobs(), 1)
@@ -239,7 +242,7 @@ func TestLoadJob(t *testing.T) {
 			require.Empty(t, scenario.listJobs())
 		},
 		"needs the hold permission to outlast the erasure deadline": func(scenario *loadScenario) {
-			t, owner := scenario.t, purge.LoadJobOwner{Principal: "alice", HasQuota: true}
+			t, owner := scenario.t, hold.LoadJobOwner{Principal: "alice", HasQuota: true}
 			_, failure := scenario.tryCreateJob(&pb.CreateLoadJobRequest{Name: "job", Span: scenario.span, DurationSeconds: 21}, owner)
 			require.Equal(t, denied, failure.GetCode())
 			request := &pb.CreateLoadJobRequest{Name: "job", Span: scenario.span}
@@ -248,7 +251,7 @@ func TestLoadJob(t *testing.T) {
 				require.Equal(t, job.AsOf+uint64(scenario.erasureDeadline), job.ExpirationTimestamp)
 				scenario.runFor(time.Second)
 			}
-			_, failure = scenario.tryCreateJob(request, purge.LoadJobOwner{Principal: "bob"})
+			_, failure = scenario.tryCreateJob(request, hold.LoadJobOwner{Principal: "bob"})
 			require.Equal(t, denied, failure.GetCode())
 		},
 		"leaves space for other users": func(scenario *loadScenario) {
@@ -256,10 +259,10 @@ func TestLoadJob(t *testing.T) {
 			var failure *pb.Error
 			for index := 0; failure == nil; index++ {
 				request = &pb.CreateLoadJobRequest{Name: fmt.Sprint(index), Span: request.Span}
-				_, failure = scenario.tryCreateJob(request, purge.LoadJobOwner{Principal: "alice", HasQuota: true})
+				_, failure = scenario.tryCreateJob(request, hold.LoadJobOwner{Principal: "alice", HasQuota: true})
 			}
 			require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
-			_, failure = scenario.tryCreateJob(request, purge.LoadJobOwner{Principal: "bob", HasQuota: true})
+			_, failure = scenario.tryCreateJob(request, hold.LoadJobOwner{Principal: "bob", HasQuota: true})
 			require.Nil(scenario.t, failure)
 		},
 	})

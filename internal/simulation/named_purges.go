@@ -218,7 +218,7 @@ func (cluster *cluster) checkReceipt(expected *pb.WriteResponse, expectedKeys []
 	gateway.Loop.Post(func() {
 		gateway.Coordinator.WaitForReceipts(func(failure *pb.Error) {
 			if failure == nil {
-				gateway.Purges.FindReceipt(expected.PurgeId, compareReceipt)
+				gateway.Purges.Receipts.FindReceipt(expected.PurgeId, compareReceipt)
 			}
 		})
 	})

@@ -95,7 +95,7 @@ func TestLimitsApplyOnALeaderThatHasMissedTheirChange(t *testing.T) {
 	scenario.dropDirectoryCalls(gateway)
 	scenario.changePurgeSettings(scenario.machines[3], &pb.ChangePurgeSettingsRequest{MaxBytes: 1})
 	failure := scenario.waitForCall(func(done func(*pb.Error)) {
-		gateway.process.Post(func() { gateway.node.Purges.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), done) })
+		gateway.process.Post(func() { gateway.node.Purges.Limits.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), done) })
 	})
 	require.ErrorContains(t, failure, "above the limit of 1")
 }
@@ -109,7 +109,7 @@ func TestDeposedDirectoryLeaderNamesTheHoldThatDelaysAPurge(t *testing.T) {
 		})
 		require.Nil(t, scenario.tryCreateHold(other, "case", nil))
 		scenario.world.Schedule(20*time.Millisecond, func() { scenario.world.SetFilter(nil) })
-		progress, failure := callPurges(scenario, deposed, (*purge.Service).GetProgress)
+		progress, failure := scenario.getErasureProgress(deposed)
 		require.Nil(t, failure)
 		receipt := &pb.Purge{Spans: []*pb.Span{makeKeySpan(0, 10)}, CommitTimestamp: scenario.servePut(other, 1)}
 		progress.DescribeErasure(receipt)

@@ -11,7 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -48,7 +48,7 @@ func (cluster *cluster) checkReceipts() {
 	if len(purges) == 0 {
 		return
 	}
-	checkProgress := func(progress *purge.Progress, failure *pb.Error) {
+	checkProgress := func(progress *receipt.Progress, failure *pb.Error) {
 		if failure != nil {
 			return
 		}
@@ -60,11 +60,11 @@ func (cluster *cluster) checkReceipts() {
 			}
 		}
 	}
-	cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.GetProgress(checkProgress) }, func(*pb.Error) {})
+	cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.Receipts.GetProgress(checkProgress) }, func(*pb.Error) {})
 }
 
 // listErasedValues returns the values that those of purges remove whose receipts progress calls erased.
-func (history *history) listErasedValues(purges []*checker.Write, progress *purge.Progress) map[checker.ValueHash]bool {
+func (history *history) listErasedValues(purges []*checker.Write, progress *receipt.Progress) map[checker.ValueHash]bool {
 	isErased := map[checker.ValueHash]bool{}
 	var erasedPurges []*checker.Write
 	for _, purged := range purges {

@@ -11,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 func (scenario *scenario) serveDirectoryRequest(gateway *machine, request *pb.Request) (response *pb.Response, _ error) {
@@ -26,7 +27,7 @@ func (scenario *scenario) serveDirectoryRequest(gateway *machine, request *pb.Re
 
 func (scenario *scenario) listReceiptNames(gateway *machine, request *pb.ListPurgesRequest) (names []string, expiredThrough uint64) {
 	var mutex sync.Mutex
-	catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return scenario.serveDirectoryRequest(gateway, request)

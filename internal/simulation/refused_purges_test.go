@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 )
 
 // requireFreeName fails unless a run named name removes a row that is written now.
@@ -200,7 +201,7 @@ func TestHoldThatIsRefusedAtTheSizeLimitIsNotStored(t *testing.T) {
 	createHold := func(name string, boundBytes int) *pb.Error {
 		span := pb.NewSpan(keyspan.Span{Start: makeKey(0), End: []byte(strings.Repeat("\xff", boundBytes))})
 		_, failure := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.Hold, *pb.Error)) {
-			service.CreateHold(&pb.CreateHoldRequest{Name: name, Span: span}, purge.HoldOwner{}, done)
+			service.Holds.CreateHold(&pb.CreateHoldRequest{Name: name, Span: span}, hold.Owner{}, done)
 		})
 		return failure
 	}
@@ -210,7 +211,7 @@ func TestHoldThatIsRefusedAtTheSizeLimitIsNotStored(t *testing.T) {
 		require.Nil(t, createHold(fmt.Sprint(holdCount), 3500))
 	}
 	for boundBytes := getFreeBytes(); createHold("last", boundBytes) != nil; boundBytes-- {
-		require.Zero(t, len(gateway.node.Purges.ListHolds())-holdCount, "a bound of %d bytes", boundBytes)
+		require.Zero(t, len(gateway.node.Purges.Holds.ListHolds())-holdCount, "a bound of %d bytes", boundBytes)
 	}
-	require.Len(t, gateway.node.Purges.ListHolds(), holdCount+1)
+	require.Len(t, gateway.node.Purges.Holds.ListHolds(), holdCount+1)
 }

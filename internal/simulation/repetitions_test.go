@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 func TestGivenUpPurgeCountsUntilItsRepetitionIsErased(t *testing.T) {
@@ -22,13 +22,13 @@ func TestGivenUpPurgeCountsUntilItsRepetitionIsErased(t *testing.T) {
 			scenario.servePurge(gateway, scenario.makePurge("elsewhere", keptIndex))
 		})
 		var worldMutex sync.Mutex // A search by span reads concurrently.
-		catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+		catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 			worldMutex.Lock()
 			defer worldMutex.Unlock()
 			return scenario.serveDirectoryRequest(gateway, request)
 		}}
-		getProgress := func() *purge.Progress {
-			progress, failure := callPurges(scenario, gateway, (*purge.Service).GetProgress)
+		getProgress := func() *receipt.Progress {
+			progress, failure := scenario.getErasureProgress(gateway)
 			require.Nil(t, failure)
 			return progress
 		}

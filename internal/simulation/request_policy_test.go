@@ -195,7 +195,7 @@ func TestRaisedLimitsApplyOnANodeThatHasMissedTheirChange(t *testing.T) {
 		scenario.changePurgeSettings(gateway, &pb.ChangePurgeSettingsRequest{MaxBytes: 1, MaxShardCount: 1})
 		cutoff := hlc.Timestamp(scenario.servePut(gateway, 8))
 		checkLimits := func(_ *access.Gate, done func(*pb.Error)) {
-			gateway.node.Purges.CheckLimits([]*pb.Span{makeKeySpan(1, 9)}, cutoff, done)
+			gateway.node.Purges.Limits.CheckLimits([]*pb.Span{makeKeySpan(1, 9)}, cutoff, done)
 		}
 		require.ErrorContains(scenario.t, scenario.runOnGate(gateway, checkLimits), "above the limit of 1")
 		scenario.dropDirectoryCalls(gateway)

@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -105,8 +105,8 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 			gateway = scenario.machines[1]
 		}
 		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
-			gateway.node.Purges.CreateHold(&pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.Span{Start: makeKey(1)})},
-				purge.HoldOwner{}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+			gateway.node.Purges.Holds.CreateHold(&pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.Span{Start: makeKey(1)})},
+				hold.Owner{}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 		}))
 		fence := scenario.issueFence(gateway) // A server adds the sequence to every change.
 		fence.RolesSequence = gateway.node.Access.GetRolesSequence(tenant.name)
@@ -123,16 +123,16 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 			return policy.AuthorizeHold(tenant.name, hold.Span.GetKeySpan())
 		}
 		gateway.process.Post(func() {
-			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case", Fence: fence}, "tenant", authorize, func(*pb.Hold, *pb.Error) {})
+			gateway.node.Purges.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case", Fence: fence}, "tenant", authorize, func(*pb.Hold, *pb.Error) {})
 		})
 		scenario.runFor(25 * time.Second)
 		removeInterceptor()
 		require.Nil(scenario.t, scenario.runOnGate(scenario.machines[2], tenant.revokeRole))
 		scenario.runFor(40 * time.Second)
 		require.NotZero(scenario.t, delayedCount)
-		require.Len(scenario.t, gateway.node.Purges.ListHolds(), 1)
+		require.Len(scenario.t, gateway.node.Purges.Holds.ListHolds(), 1)
 		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
-			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case"}, "", func(*pb.Hold) *pb.Error { return nil },
+			gateway.node.Purges.Holds.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case"}, "", func(*pb.Hold) *pb.Error { return nil },
 				func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 		}))
 	})

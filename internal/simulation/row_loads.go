@@ -11,7 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -164,7 +164,7 @@ func (cluster *cluster) migrateUnderJob() {
 		Name: fmt.Sprint("job ", cluster.world.GetEventCount()), Span: cluster.drawSpan(),
 		DurationSeconds: uint32(pb.MaxLoadJobDuration / time.Second),
 	}
-	cluster.createLoadJob(request, purge.LoadJobOwner{MayHold: true}, func(job *pb.LoadJob, failure *pb.Error) {
+	cluster.createLoadJob(request, hold.LoadJobOwner{MayHold: true}, func(job *pb.LoadJob, failure *pb.Error) {
 		if failure != nil {
 			return
 		}
@@ -181,9 +181,9 @@ func (cluster *cluster) migrateUnderJob() {
 	})
 }
 
-func (cluster *cluster) createLoadJob(request *pb.CreateLoadJobRequest, owner purge.LoadJobOwner, done func(*pb.LoadJob, *pb.Error)) {
+func (cluster *cluster) createLoadJob(request *pb.CreateLoadJobRequest, owner hold.LoadJobOwner, done func(*pb.LoadJob, *pb.Error)) {
 	callNodeOnce(cluster, func(gateway *node.Node, finish func(*pb.LoadJob, *pb.Error)) {
-		gateway.Purges.CreateLoadJob(request, owner, finish)
+		gateway.Purges.Holds.CreateLoadJob(request, owner, finish)
 	}, func(job *pb.LoadJob, failure *pb.Error) {
 		cluster.countOutcome("load job", failure)
 		done(job, failure)
@@ -245,11 +245,11 @@ func (cluster *cluster) loadWithUndo(purgeID string, request *pb.LoadRequest) {
 // markUndone fails with UNAVAILABLE until the receipt is published.
 func (cluster *cluster) markUndone(purgeID string, done func(undoneIDs []string, failure *pb.Error)) {
 	callNodeOnce(cluster, func(gateway *node.Node, finish func([]string, *pb.Error)) {
-		gateway.Purges.FindReceipt(purgeID, func(receipt *shardpb.Receipt, failure *pb.Error) {
+		gateway.Purges.Receipts.FindReceipt(purgeID, func(receipt *shardpb.Receipt, failure *pb.Error) {
 			if receipt == nil {
 				finish(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "purge %s has no receipt: %v", purgeID, failure))
 			} else {
-				gateway.Purges.MarkUndone(receipt.ToPurge(), finish)
+				gateway.Purges.Receipts.MarkUndone(receipt.ToPurge(), finish)
 			}
 		})
 	}, done)

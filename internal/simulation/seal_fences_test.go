@@ -21,7 +21,7 @@ func TestRemovalOfOtherSealsLeavesAFenceValid(t *testing.T) {
 		require.Nil(scenario.t, scenario.serveWrite(gateway, write).Error)
 		require.NotContains(scenario.t, scenario.listSealedAndPurged(gateway, 1, 8), false)
 		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
-			gateway.node.Purges.ChangeSeal("", seal, false, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+			gateway.node.Purges.Seals.ChangeSeal("", seal, false, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 		}))
 	})
 }

@@ -18,7 +18,7 @@ func TestTenantThatIsOffboardedDuringAnotherPurgeStaysSealed(t *testing.T) {
 		require.Nil(t, scenario.serveWrite(gateway, scenario.makeSealedPurge("", 8)).Error)
 		unnamed := &pb.SealRequest{Span: span, Fence: scenario.issueFence(gateway, span)}
 		_, refusal := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.SealResponse, *pb.Error)) {
-			service.ChangeSeal("", unnamed, true, done)
+			service.Seals.ChangeSeal("", unnamed, true, done)
 		})
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, refusal.GetCode())
 		require.Nil(t, scenario.serveSealChange(gateway, request, true))

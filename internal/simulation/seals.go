@@ -35,7 +35,7 @@ func (cluster *cluster) changeSeal(span *pb.Span, isRemoval bool, attemptTimeout
 // requestSealFence calls done with a fence of span, unless the node that it asks fails.
 func (cluster *cluster) requestSealFence(span *pb.Span, done func(*pb.Fence)) {
 	cluster.callAnyNode(func(gateway *node.Node) {
-		gateway.Purges.IssueSealFence([]*pb.Span{span}, func(fence *pb.Fence, failure *pb.Error) {
+		gateway.Purges.Seals.IssueSealFence([]*pb.Span{span}, func(fence *pb.Fence, failure *pb.Error) {
 			if cluster.countOutcome("seal fence", failure); failure == nil {
 				cluster.world.Schedule(time.Microsecond, func() { done(fence) })
 			}
@@ -66,7 +66,7 @@ func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
 		fence = sentFence
 		request := &pb.SealRequest{Span: call.span, Id: id, Fence: sentFence, Name: call.name, RemovesAll: call.isRemoval && call.name == ""}
 		cluster.callAnyNode(func(gateway *node.Node) {
-			gateway.Purges.ChangeSeal("", request, call.isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
+			gateway.Purges.Seals.ChangeSeal("", request, call.isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 				if cluster.countOutcome("seal attempt", failure); failure == nil {
 					cluster.world.Schedule(time.Microsecond, func() { finish(response, nil) })
 				} else if failure.Code == pb.ErrorCode_ERROR_CODE_STALE_FENCE {

@@ -10,7 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -31,8 +31,8 @@ func TestHoldThroughAnOutdatedNodeKeepsTheRaisedHistory(t *testing.T) {
 			restarted.kill(time.Millisecond)
 			scenario.runFor(3 * time.Second)
 		}
-		require.Equal(t, scenario.historyDuration, current.node.Purges.GetRetention().History)
-		require.NotEqual(t, scenario.historyDuration, outdated.node.Purges.GetRetention().History)
+		require.Equal(t, scenario.historyDuration, current.node.Purges.Holds.GetRetention().History)
+		require.NotEqual(t, scenario.historyDuration, outdated.node.Purges.Holds.GetRetention().History)
 
 		scenario.isolateMachines()
 		scenario.world.SetFilter(func(from, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
@@ -41,12 +41,12 @@ func TestHoldThroughAnOutdatedNodeKeepsTheRaisedHistory(t *testing.T) {
 		scenario.world.Schedule(3*time.Second, func() { scenario.world.SetFilter(nil) })
 		outdated.process.Post(func() {
 			request := &pb.CreateHoldRequest{Name: "export", Span: pb.NewSpan(keyspan.Span{}), DurationSeconds: 1}
-			outdated.node.Purges.CreateHold(request, purge.HoldOwner{}, func(*pb.Hold, *pb.Error) {})
+			outdated.node.Purges.Holds.CreateHold(request, hold.Owner{}, func(*pb.Hold, *pb.Error) {})
 		})
 		hasHold := false
 		require.False(t, scenario.runUntil(func() bool {
-			hasHold = hasHold || len(current.node.Purges.ListHolds()) > 0
-			return current.node.Purges.GetRetention().History != scenario.historyDuration
+			hasHold = hasHold || len(current.node.Purges.Holds.ListHolds()) > 0
+			return current.node.Purges.Holds.GetRetention().History != scenario.historyDuration
 		}, 5*time.Second))
 		require.True(t, hasHold)
 	})

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix:** The lookup reads the receipt again after the marks, and answers `NOT_FOUND` if it has gone. The console omits the time.
 
-**Test:** `TestLookupThatOverlapsTheExpiryReportsNoErasureTime` in `internal/purge`.
+**Test:** `TestLookupThatOverlapsTheExpiryReportsNoErasureTime` in `internal/purge/receipt`.
 
 **Cost:** One more read in each lookup of an erased purge.

@@ -13,6 +13,6 @@ time.
 **Fix:** Without a mark, `GetPurge` first stores a row for the purge, and answers with the earlier of the two timestamps. Writing a mark
 instead was rejected: marks carry the running time, which only the directory's leader counts.
 
-**Test:** `TestErasureTimeDoesNotMoveToALaterMark` in `internal/purge`.
+**Test:** `TestErasureTimeDoesNotMoveToALaterMark` in `internal/purge/receipt`.
 
 **Cost:** At most one more row in the directory for each purge, and one more read for each lookup of an erased purge; not measured.

@@ -18,7 +18,7 @@ the whole tenant. `RemoveSeal` failed after 30 s with an unknown outcome. Meanwh
 
 One job without a pause delayed `CreateSeal` by 15 s and 20 s. At about 30 purges a second, nothing was delayed.
 
-**Cause:** `sendPurge` in `internal/purge/seals.go` checked no priority, so each purge made the removal's fence stale. Each stale attempt renewed
+**Cause:** `SendPurge` in `internal/purge/seal` checked no priority, so each purge made the removal's fence stale. Each stale attempt renewed
 the removal's priority, which `checkSealPriorities` enforces against all later creations. The starvation is older than the priorities; the blocked
 creation came with them. Reverting them would restore the livelock, which needs less load.
 

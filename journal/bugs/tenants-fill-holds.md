@@ -12,4 +12,4 @@ was then refused too. The last 32 KiB stay reserved for administrators.
 **What is left:** No fix was built. Two reserves for small holds were considered. One within the tenants' 224 KiB lets fewer tenants block another's larger hold, and one within
 the last 32 KiB takes it from administrators. Both only raise the number of tenants that fill the setting. A fix needs storage that grows with the users, instead of one setting that every node holds.
 
-**Test:** `TestTenantsThatExhaustTheirQuotasLeaveRoomForAnothersHold` in `internal/purge`.
+**Test:** `TestTenantsThatExhaustTheirQuotasLeaveRoomForAnothersHold` in `internal/purge/hold`.

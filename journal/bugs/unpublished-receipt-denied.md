@@ -14,7 +14,7 @@ old. It was still in its home shard.
 answer, it fails as unavailable. No clock takes part. The waits that arrive at a node during one visit of the shards share the next.
 Skipping the visit for an ID below `expired_through` was rejected, because that bound also lies above held receipts.
 
-**Test:** `TestPurgeIsAbsentOnlyIfNoShardHoldsItsReceipt` in `internal/purge`.
+**Test:** `TestPurgeIsAbsentOnlyIfNoShardHoldsItsReceipt` in `internal/purge/receipt`.
 
 **Cost:** A lookup of an unknown ID, or of a claimed name without a receipt, takes half a second and a visit of all shards, and needs each
 shard's leader.

@@ -22,7 +22,7 @@ func (server *Server) issueFence(ctx context.Context, sealSpans []*pb.Span) (*pb
 	if denial := server.authorizeSeals(guard.GetCaller(ctx), sealSpans); denial != nil {
 		return nil, denial
 	}
-	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Fence, *pb.Error)) { server.Node.Purges.IssueSealFence(sealSpans, done) })
+	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Fence, *pb.Error)) { server.Node.Purges.Seals.IssueSealFence(sealSpans, done) })
 }
 
 func (server *Server) authorizeSeals(caller guard.Caller, spans []*pb.Span) (denial *pb.Error) {

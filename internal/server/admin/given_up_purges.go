@@ -44,7 +44,7 @@ func (server *Server) WatchGivenUpPurges(ctx context.Context) {
 }
 
 func (server *Server) checkGivenUpPurges(ctx context.Context, previous givenUpCheck) (check givenUpCheck, _ error) {
-	progress, err := guard.CallOnLoop(ctx, server.Loop, server.Node.Purges.GetProgress)
+	progress, err := guard.CallOnLoop(ctx, server.Loop, server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return check, err
 	}

@@ -29,7 +29,7 @@ func (service *purgeService) checkHoldSplits(ctx context.Context, request *pb.Cr
 		isInsideShard := func(bound []byte) bool {
 			return len(bound) > 0 && !bytes.Equal(server.Node.Routes.Find(bound).GetShard().GetStart(), bound)
 		}
-		isRepeated := slices.ContainsFunc(server.Node.Purges.ListHolds(), func(hold *pb.Hold) bool {
+		isRepeated := slices.ContainsFunc(server.Node.Purges.Holds.ListHolds(), func(hold *pb.Hold) bool {
 			return hold.Name == request.Name && hold.ExpirationTimestamp == 0 && hold.Span.GetKeySpan().Equal(request.Span.GetKeySpan())
 		})
 		var routes []*pb.Route

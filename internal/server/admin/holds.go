@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
@@ -21,7 +21,7 @@ func (service *purgeService) authorizeHold(caller guard.Caller, span *pb.Span) *
 }
 
 func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateHoldRequest) (*pb.Hold, error) {
-	if failure := purge.ValidateHold(request); failure != nil {
+	if failure := hold.ValidateRequest(request); failure != nil {
 		return nil, failure
 	}
 	server, caller := service.server, guard.GetCaller(ctx)
@@ -40,7 +40,7 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 	}
 	isAdministrator := server.AuthorizeMethod(caller, pb.Purges_ChangeSettings_FullMethodName) == nil
 	hold, err := backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Hold, *pb.Error)) {
-		server.Node.Purges.CreateHold(request, purge.HoldOwner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}, done)
+		server.Node.Purges.Holds.CreateHold(request, hold.Owner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}, done)
 	})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.Unknown {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -55,7 +55,7 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 func (service *purgeService) ListHolds(ctx context.Context, _ *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
 	node := service.server.Node
 	holds, err := backend.CallDirectory(ctx, service.server.Loop, func(done func([]*pb.Hold, *pb.Error)) {
-		node.Directory.SyncRecords(func(failure *pb.Error) { done(node.Purges.ListHolds(), failure) })
+		node.Directory.SyncRecords(func(failure *pb.Error) { done(node.Purges.Holds.ListHolds(), failure) })
 	})
 	return &pb.ListHoldsResponse{Holds: slices.DeleteFunc(holds, func(hold *pb.Hold) bool {
 		return service.authorizeHold(guard.GetCaller(ctx), hold.Span) != nil && service.authorizeSpans(ctx, hold.Span) != nil
@@ -72,7 +72,7 @@ func (service *purgeService) ReleaseHold(ctx context.Context, request *pb.Releas
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no hold permission on the span of %q", caller.Name, hold.Name)
 	}
 	hold, err := backend.CallDirectory(ctx, service.server.Loop, func(done func(*pb.Hold, *pb.Error)) {
-		service.server.Node.Purges.ReleaseHold(request, caller.Name, authorize, done)
+		service.server.Node.Purges.Holds.ReleaseHold(request, caller.Name, authorize, done)
 	})
 	if err != nil {
 		return nil, err

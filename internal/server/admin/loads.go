@@ -9,7 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
@@ -93,7 +93,7 @@ func (service *loadService) MarkPurgeUndone(ctx context.Context, request *pb.Mar
 		return nil, pb.NewError(denial.Code, "user %q is not known to have range-delete on all spans and keys of the purge", caller.Name)
 	}
 	undoneIDs, err := backend.CallDirectory(ctx, server.Loop, func(done func([]string, *pb.Error)) {
-		server.Node.Purges.MarkUndone(receipt, done)
+		server.Node.Purges.Receipts.MarkUndone(receipt, done)
 	})
 	if err != nil {
 		return nil, err
@@ -115,17 +115,17 @@ func (service *loadService) CreateLoadJob(ctx context.Context, request *pb.Creat
 	if denial := service.authorizeJob(caller, request.Span); denial != nil {
 		return nil, denial
 	}
-	owner := purge.LoadJobOwner{
+	owner := hold.LoadJobOwner{
 		Principal: caller.Name, MayHold: service.purges.authorizeHold(caller, request.Span) == nil,
 		HasQuota: server.AuthorizeMethod(caller, pb.Purges_ChangeSettings_FullMethodName) != nil,
 	}
 	return backend.CallDirectory(ctx, server.Loop, func(done func(*pb.LoadJob, *pb.Error)) {
-		server.Node.Purges.CreateLoadJob(request, owner, done)
+		server.Node.Purges.Holds.CreateLoadJob(request, owner, done)
 	})
 }
 
 func (service *loadService) ListLoadJobs(ctx context.Context, _ *pb.ListLoadJobsRequest) (*pb.ListLoadJobsResponse, error) {
-	jobs, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.ListLoadJobs)
+	jobs, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.Holds.ListLoadJobs)
 	return &pb.ListLoadJobsResponse{Jobs: slices.DeleteFunc(slices.Clone(jobs), func(job *pb.LoadJob) bool {
 		return service.authorizeJob(guard.GetCaller(ctx), job.Span) != nil && service.purges.authorizeSpans(ctx, job.Span) != nil
 	})}, err
@@ -141,7 +141,7 @@ func (service *loadService) EndLoadJob(ctx context.Context, request *pb.EndLoadJ
 			"user %q did not create the job %q, and has no hold permission on its span", caller.Name, job.Name)
 	}
 	job, err := backend.CallDirectory(ctx, service.server.Loop, func(done func(*pb.LoadJob, *pb.Error)) {
-		service.server.Node.Purges.EndLoadJob(request, caller.Name, authorize, done)
+		service.server.Node.Purges.Holds.EndLoadJob(request, caller.Name, authorize, done)
 	})
 	if job == nil && err == nil {
 		return nil, status.Errorf(codes.NotFound, "no job has the name %.200q", request.Name)

@@ -10,7 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
@@ -71,15 +71,15 @@ var purgeMethods = guard.Methods{
 type purgeService struct {
 	pb.UnimplementedPurgesServer
 	server  *Server
-	catalog *purge.Catalog
+	catalog *receipt.Catalog
 }
 
 // NewPurgeCatalog returns a reader of the directory's receipts.
-func (server *Server) NewPurgeCatalog() *purge.Catalog {
+func (server *Server) NewPurgeCatalog() *receipt.Catalog {
 	waitForReceipts := func(ctx context.Context) error {
 		return guard.WaitWithoutPermit(ctx, func() error { return server.ConfirmReceipts(ctx) })
 	}
-	return &purge.Catalog{WaitForReceipts: waitForReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return &receipt.Catalog{WaitForReceipts: waitForReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		return backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
 			server.Node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
 		})
@@ -119,7 +119,7 @@ func (service *purgeService) isReceiptVisible(ctx context.Context, receipt *pb.P
 }
 
 // describeForCaller sets the state of receipt from all of its keys, and then removes those that the caller may not see.
-func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *purge.Progress) {
+func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *receipt.Progress) {
 	progress.DescribeErasure(receipt)
 	receipt.Keys = service.listVisibleKeys(ctx, receipt.Keys)
 	progress.RedactOtherHolds(receipt)
@@ -158,7 +158,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
-	progress, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.GetProgress)
+	progress, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +189,7 @@ func (server *Server) ConfirmReceipts(ctx context.Context) error {
 
 // DescribeErasure sets the erasure state of each of purges.
 func (server *Server) DescribeErasure(ctx context.Context, purges ...*pb.Purge) error {
-	progress, err := backend.CallDirectory(ctx, server.Loop, server.Node.Purges.GetProgress)
+	progress, err := backend.CallDirectory(ctx, server.Loop, server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return err
 	}
@@ -224,7 +224,7 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 	if err != nil {
 		return nil, err
 	}
-	progress, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.GetProgress)
+	progress, err := backend.CallDirectory(ctx, service.server.Loop, service.server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return nil, err
 	}

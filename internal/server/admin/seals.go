@@ -26,7 +26,7 @@ func (service *purgeService) changeSeal(ctx context.Context, request *pb.SealReq
 	}
 	guard.BindRequestID(request.Id, user)
 	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.SealResponse, *pb.Error)) {
-		server.Node.Purges.ChangeSeal(user, request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
+		server.Node.Purges.Seals.ChangeSeal(user, request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 			server.Logger.Info("seal changed", "is_removal", isRemoval, "is_complete", failure == nil, "by", user)
 			done(response, failure)
 		})

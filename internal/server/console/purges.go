@@ -90,7 +90,7 @@ func (console *console) addPurges(ctx context.Context, state *consoleState) erro
 // describeHolds returns nil unless the directory confirms the node's copy of the holds before ctx ends.
 func (console *console) describeHolds(ctx context.Context) []consoleHold {
 	holds, err := guard.CallOnLoop(ctx, console.server.Loop, func(done func([]*pb.Hold, *pb.Error)) {
-		console.server.Node.Directory.SyncRecords(func(failure *pb.Error) { done(console.server.Node.Purges.ListHolds(), failure) })
+		console.server.Node.Directory.SyncRecords(func(failure *pb.Error) { done(console.server.Node.Purges.Holds.ListHolds(), failure) })
 	})
 	if err != nil {
 		return nil
@@ -105,7 +105,7 @@ func (console *console) describeHolds(ctx context.Context) []consoleHold {
 
 // addErasureTimes sets the recorded ErasedTimestamp of the erased purges whose deadline has passed.
 func (console *console) addErasureTimes(ctx context.Context, purges []*pb.Purge) error {
-	progress, err := guard.CallOnLoop(ctx, console.server.Loop, console.server.Node.Purges.GetProgress)
+	progress, err := guard.CallOnLoop(ctx, console.server.Loop, console.server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ type overdueScan struct {
 }
 
 func (scan *overdueScan) readPage(ctx context.Context, server *admin.Server, erasedThrough hlc.Timestamp) error {
-	progress, err := guard.CallOnLoop(ctx, server.Loop, server.Node.Purges.GetProgress)
+	progress, err := guard.CallOnLoop(ctx, server.Loop, server.Node.Purges.Receipts.GetProgress)
 	if err != nil {
 		return err
 	}

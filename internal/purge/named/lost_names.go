@@ -1,0 +1,81 @@
+package named
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/purge/requestid"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// An operator's recovery of the directory can give up the claim and the receipt of a purge that its shards keep.
+// The sequence of a named purge's request ID identifies its name, so its tombstones still have its cutoff.
+
+// computeNameSequence returns a value that is above the sequences that clients count.
+func computeNameSequence(name string) uint64 {
+	hash := sha256.Sum256([]byte(name))
+	return binary.LittleEndian.Uint64(hash[:])>>2 | 1<<62
+}
+
+// checkLostRun continues the read of a name that has no receipt. It sets isGivenUp if a run has committed nevertheless, and calls done.
+func (named *namedWrite) checkLostRun(done func()) {
+	if !named.options.Directory.IsRecoveryUnfinished() {
+		named.findLostRun(done)
+		return
+	}
+	named.options.Directory.Sync(func(failure *pb.Error) { // For checkUnknownName.
+		if !named.respondIfFailed(convertDirectoryFailure(failure)) {
+			named.findLostRun(done)
+		}
+	})
+}
+
+// checkUnknownName refuses to treat a name as new while a recovery may have lost its first run, unless the request
+// only deletes ranges at a cutoff that its caller has fixed.
+func (named *namedWrite) checkUnknownName() *pb.Error {
+	write, argument := named.write, named.write.Purge.CutoffArgument
+	isExplicit := write.Cutoff != 0 && !write.Purge.RequiresClaim &&
+		(argument == "" || strings.Contains(argument, strconv.FormatUint(write.Cutoff, 10)))
+	if !named.options.Directory.IsRecoveryUnfinished() || isExplicit && len(write.Mutations) == 0 && !write.Purge.Seal {
+		return nil
+	}
+	return pb.NewInvalidError("a recovery may have lost an earlier run of the purge named %q. Until 'tidemark recover finish', "+
+		"an unknown name needs an explicit cutoff, that of its first run if it had one, and no seal, puts or point deletes", named.name)
+}
+
+func (named *namedWrite) findLostRun(done func()) {
+	coordinator := named.options.Coordinator
+	if len(named.getRecoveries()) == 0 || named.write.IsKeyPurge() {
+		done()
+		return
+	}
+	spans := shardpb.MergeSpans(named.write.RangeDeletes)
+	coordinator.FindTombstone(spans[0].Start, named.proposed.Id.Sequence, func(run *pb.WriteRequest, failure *pb.Error) {
+		containsRun := func(span *pb.Span) bool { return span.GetKeySpan().ContainsSpan(run.RangeDeletes[0].GetKeySpan()) }
+		switch {
+		case named.respondIfFailed(failure):
+		case run == nil || requestid.IsSame(run.Id, named.proposed.Id):
+			done()
+		case !requestid.IsSame(run.Id, named.lostID): // Its receipt may be on its way.
+			coordinator.WaitForReceipts(func(failure *pb.Error) {
+				if !named.respondIfUnconfirmed(failure) {
+					named.lostID = run.Id
+					named.readName(done)
+				}
+			})
+		case !slices.ContainsFunc(spans, containsRun):
+			named.respondIfFailed(pb.NewInvalidError("the purge name %q already belongs to a write with other spans; choose another name", named.name))
+		default:
+			if named.isGivenUp = true; named.claim == nil {
+				named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: run.Cutoff, Id: run.Id}
+			}
+			named.claim.Cutoff = min(named.claim.Cutoff, run.Cutoff)
+			done()
+		}
+	})
+}

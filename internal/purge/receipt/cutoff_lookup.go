@@ -1,0 +1,216 @@
+package receipt
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// minLookupPageLength is the number of rows that cost about as much to read as one more round trip.
+const minLookupPageLength = 128
+
+// CutoffQuery selects the purges that can remove rows of some keys.
+type CutoffQuery struct {
+	// Keys are in ascending order.
+	Keys [][]byte
+	// The purges have commit timestamps in (CommittedAfter, CommittedThrough].
+	CommittedAfter, CommittedThrough hlc.Timestamp
+	// ExemptIDs are the IDs of purges to ignore.
+	ExemptIDs []string
+}
+
+// Cutoffs is the result of a CutoffQuery.
+type Cutoffs struct {
+	// ByKey has, for each key of the query, the highest cutoff of the purges that cover it, or zero.
+	ByKey []hlc.Timestamp
+	// ExpiredThrough is the highest commit timestamp of a receipt that may have expired before the lookup read it.
+	ExpiredThrough hlc.Timestamp
+}
+
+// FindCutoffs answers query from the receipts that the directory held when it was called. It does not wait for others.
+// Its cost follows the number of keys and of the receipts that cover them, and it retains one page of rows at a time.
+func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Error)) {
+	findCutoffs(service.options.Coordinator.ServeDirectory, query, done)
+}
+
+// cutoffLookup is one call of FindCutoffs. Its first failure ends it.
+type cutoffLookup struct {
+	CutoffQuery
+	serveDirectory func(*pb.Request, func(*pb.Response))
+	cutoffs        []hlc.Timestamp
+	done           func(Cutoffs, *pb.Error)
+}
+
+func findCutoffs(serveDirectory func(*pb.Request, func(*pb.Response)), query CutoffQuery, done func(Cutoffs, *pb.Error)) {
+	lookup := &cutoffLookup{query, serveDirectory, make([]hlc.Timestamp, len(query.Keys)), done}
+	if query.CommittedThrough <= query.CommittedAfter {
+		lookup.finishLookup()
+		return
+	}
+	// A period with few purges needs no index.
+	lookup.readPage(lookup.makePeriodSpan(receiptPrefix), minLookupPageLength, func(parts []*pb.Row, remaining *pb.Span) {
+		if remaining == nil {
+			lookup.applyParts(parts, lookup.finishLookup)
+		} else {
+			lookup.scanIndex(lookup.listIndexPrefixes(), nil, minLookupPageLength)
+		}
+	})
+}
+
+// makePeriodSpan returns the keys that are prefix followed by the ID of a purge in the query's period.
+func (lookup *cutoffLookup) makePeriodSpan(prefix string) keyspan.Span {
+	return keyspan.Span{Start: makeSpanAfter(prefix, lookup.CommittedAfter).Start, End: makeSpanAfter(prefix, lookup.CommittedThrough).Start}
+}
+
+// listIndexPrefixes returns the covering prefixes that a span over one of the keys can have, in ascending order.
+// That is also the order of their span rows.
+func (lookup *cutoffLookup) listIndexPrefixes() (prefixes [][]byte) {
+	for index, key := range lookup.Keys {
+		for length := range min(len(key), maxIndexedPrefixBytes) + 1 {
+			if index == 0 || !bytes.HasPrefix(lookup.Keys[index-1], key[:length]) {
+				prefixes = append(prefixes, key[:length])
+			}
+		}
+	}
+	return prefixes
+}
+
+func (lookup *cutoffLookup) makeIndexSpan(prefix []byte) keyspan.Span {
+	return lookup.makePeriodSpan(fmt.Sprintf("%s%x/", spanPrefix, prefix))
+}
+
+// scanIndex applies the receipts that have span rows under prefixes, from the row startKey on. A page extends over the
+// prefixes that have few rows between them, and the next one skips to the first prefix that is still unread.
+func (lookup *cutoffLookup) scanIndex(prefixes [][]byte, startKey []byte, pageLength uint32) {
+	prefixes = prefixes[sort.Search(len(prefixes), func(index int) bool {
+		return bytes.Compare(lookup.makeIndexSpan(prefixes[index]).End, startKey) > 0
+	}):]
+	if len(prefixes) == 0 {
+		lookup.finishLookup()
+		return
+	}
+	span := keyspan.Span{Start: startKey, End: lookup.makeIndexSpan(prefixes[len(prefixes)-1]).End}
+	if first := lookup.makeIndexSpan(prefixes[0]); !first.ContainsKey(startKey) {
+		span.Start, pageLength = first.Start, minLookupPageLength
+	}
+	lookup.readPage(span, pageLength, func(rows []*pb.Row, remaining *pb.Span) {
+		partKeys, err := lookup.selectParts(rows)
+		if err != nil {
+			lookup.done(Cutoffs{}, convertDecodeError(err))
+			return
+		}
+		lookup.readParts(partKeys, pb.MaxMultiGetKeyCount, func() {
+			if remaining == nil {
+				lookup.finishLookup()
+			} else {
+				lookup.scanIndex(prefixes, remaining.Start, min(2*pageLength, maxSearchPageLength))
+			}
+		})
+	})
+}
+
+// selectParts returns the keys of the receipt rows whose span rows are in the period and contain one of the keys.
+func (lookup *cutoffLookup) selectParts(spanRows []*pb.Row) (partKeys [][]byte, _ error) {
+	for _, row := range spanRows {
+		var hull pb.Span
+		err := hull.UnmarshalVT(row.Value)
+		if err != nil {
+			return nil, err
+		}
+		if len(lookup.getCutoffsIn(hull.GetKeySpan())) == 0 {
+			continue
+		}
+		if commit := getCommitTimestamp(getPurgeID(row.Key)); lookup.CommittedAfter < commit && commit <= lookup.CommittedThrough {
+			_, suffix, _ := bytes.Cut(row.Key[len(spanPrefix):], []byte("/"))
+			partKeys = append(partKeys, append([]byte(receiptPrefix), suffix...))
+		}
+	}
+	return partKeys, nil
+}
+
+// getCutoffsIn returns the part of lookup.cutoffs that belongs to the keys in span.
+func (lookup *cutoffLookup) getCutoffsIn(span keyspan.Span) []hlc.Timestamp {
+	start, _ := slices.BinarySearchFunc(lookup.Keys, span.Start, bytes.Compare)
+	if span.IsUnbounded() {
+		return lookup.cutoffs[start:]
+	}
+	count, _ := slices.BinarySearchFunc(lookup.Keys[start:], span.End, bytes.Compare)
+	return lookup.cutoffs[start : start+count]
+}
+
+// readParts applies the receipt rows at partKeys, batchLength at a time. Cutoffs.ExpiredThrough covers those that are absent.
+func (lookup *cutoffLookup) readParts(partKeys [][]byte, batchLength int, onApplied func()) {
+	if len(partKeys) == 0 {
+		onApplied()
+		return
+	}
+	count := min(len(partKeys), batchLength)
+	lookup.serveDirectory(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: partKeys[:count]}}, func(response *pb.Response) {
+		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && count > 1 { // The rows exceed the size of a response.
+			lookup.readParts(partKeys, max(1, count/8), onApplied)
+			return
+		}
+		lookup.decodeRows(response, func(parts []*pb.Row, _ *pb.Span) {
+			lookup.applyParts(parts, func() { lookup.readParts(partKeys[count:], batchLength, onApplied) })
+		})
+	})
+}
+
+// applyParts raises the cutoffs of the keys that receipt rows cover.
+func (lookup *cutoffLookup) applyParts(parts []*pb.Row, onApplied func()) {
+	for _, row := range parts {
+		if slices.Contains(lookup.ExemptIDs, getPurgeID(row.Key)) {
+			continue
+		}
+		var part shardpb.Receipt
+		err := part.UnmarshalVT(row.Value)
+		if err != nil {
+			lookup.done(Cutoffs{}, convertDecodeError(err))
+			return
+		}
+		for _, span := range part.Spans {
+			lookup.raiseCutoffs(span.GetKeySpan(), hlc.Timestamp(part.Cutoff))
+		}
+		for _, key := range part.Keys {
+			lookup.raiseCutoffs(keyspan.FromKey(key), hlc.Timestamp(part.CommitTimestamp-1))
+		}
+	}
+	onApplied()
+}
+
+func (lookup *cutoffLookup) raiseCutoffs(span keyspan.Span, cutoff hlc.Timestamp) {
+	cutoffs := lookup.getCutoffsIn(span)
+	for index := range cutoffs {
+		cutoffs[index] = max(cutoffs[index], cutoff)
+	}
+}
+
+func (lookup *cutoffLookup) readPage(span keyspan.Span, pageLength uint32, onRead func(rows []*pb.Row, remaining *pb.Span)) {
+	request := &pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(span), Limit: pageLength}}
+	lookup.serveDirectory(request, func(response *pb.Response) { lookup.decodeRows(response, onRead) })
+}
+
+func (lookup *cutoffLookup) decodeRows(response *pb.Response, onRead func(rows []*pb.Row, remaining *pb.Span)) {
+	var page pb.ScanResponse
+	failure := cmp.Or(response.Error, convertDecodeError(page.UnmarshalVT(response.Scan.GetEncodedRows())))
+	if failure != nil {
+		lookup.done(Cutoffs{}, failure)
+	} else {
+		onRead(page.Rows, response.Scan.GetRemainingSpan())
+	}
+}
+
+// finishLookup reads the expiry bounds last, so that they cover the rows that expired during the lookup.
+func (lookup *cutoffLookup) finishLookup() {
+	lookup.serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		bounds := parseExpiryBounds(response.Get.GetRow())
+		lookup.done(Cutoffs{ByKey: lookup.cutoffs, ExpiredThrough: max(bounds.complete, bounds.partial)}, response.Error)
+	})
+}

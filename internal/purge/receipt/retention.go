@@ -1,0 +1,198 @@
+package receipt
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// marksPerDeadline sets the resolution of the recorded time of erasure.
+const marksPerDeadline = 200
+
+// runningTime counts the time for which the cluster has run, by monotonic clocks alone. Each mark stores it.
+// A name that a wrong wall clock expired would let its rerun remove newer rows.
+type runningTime struct {
+	// stored is the value of the newest mark, which this node first saw at the monotonic time seenTime.
+	stored, seenTime time.Duration
+}
+
+func parseRunningTime(mark *pb.Row) time.Duration {
+	if suffix, isPartial := bytes.CutPrefix(mark.GetKey(), []byte(partialMarkPrefix)); isPartial {
+		_, nanoseconds, _ := bytes.Cut(suffix, []byte("/"))
+		return time.Duration(parseTimestamp(nanoseconds))
+	}
+	nanoseconds, _ := strconv.ParseInt(string(mark.GetValue()), 10, 64) // Format version 1 stored no value.
+	return time.Duration(nanoseconds)
+}
+
+// readRunningTime calls done with the current count, unless the directory fails. Outages and changes of leader lose time.
+func (service *Service) readRunningTime(done func(time.Duration)) {
+	service.findLastRow(pb.NewSpan(makePrefixSpan(markPrefix)), func(mark *pb.Row, markFailure *pb.Error) {
+		service.findLastRow(pb.NewSpan(makePrefixSpan(partialMarkPrefix)), func(partialMark *pb.Row, failure *pb.Error) {
+			if markFailure != nil || failure != nil {
+				return
+			}
+			current := runningTime{max(parseRunningTime(mark), parseRunningTime(partialMark)), service.options.Loop.GetMonotonicTime()}
+			known := &service.runningTime
+			if known.seenTime == 0 || known.stored != current.stored {
+				*known = current
+			}
+			done(known.stored + current.seenTime - known.seenTime)
+		})
+	})
+}
+
+// Start makes the directory's leader record the erasure watermark periodically, and
+// remove the rows that were written before a watermark that is older than the retention. Each step
+// is idempotent, so a failure is left to the next period.
+func (service *Service) Start() {
+	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
+}
+
+func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval) {
+	options := &service.options
+	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, options.Holds.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
+		if options.Directory.IsLeader() {
+			hashRemoval.startPass()
+			service.readRunningTime(func(elapsed time.Duration) {
+				service.markErasure(elapsed)
+				service.expireRows(elapsed)
+			})
+		}
+		service.scheduleRetentionPeriod(hashRemoval)
+	})
+}
+
+func (service *Service) markErasure(elapsed time.Duration) {
+	marks, written := service.options.Directory.GetWatermarks(), runningTime{elapsed, service.options.Loop.GetMonotonicTime()}
+	service.writeMark(markPrefix, marks.GetLowest(), "", strconv.AppendInt(nil, int64(elapsed), 10), written)
+	if len(marks.Lagging) > 0 {
+		suffix := "/" + formatTimestamp(hlc.Timestamp(elapsed))
+		service.writeMark(partialMarkPrefix, marks.Base, suffix, shardpb.MustMarshal(directorypb.NewWatermarks(marks)), written)
+	}
+}
+
+func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix string, value []byte, written runningTime) {
+	watermark = min(watermark, service.options.Clock.GetPhysicalTime())
+	if watermark <= max(service.markedThrough[prefix], hlc.MinValidTimestamp) {
+		return
+	}
+	key := []byte(prefix + formatTimestamp(watermark) + suffix)
+	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
+	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+		if response.Error == nil {
+			service.runningTime = written
+		}
+		if response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+			service.markedThrough[prefix] = max(service.markedThrough[prefix], watermark)
+		}
+	})
+}
+
+func (service *Service) expireRows(elapsed time.Duration) {
+	serve := service.options.Coordinator.ServeDirectory
+	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		if response.Error != nil {
+			return
+		}
+		previous := response.Get.Row
+		scan := &pb.ScanRequest{Span: pb.NewSpan(makeSpanAfter(markPrefix, parseExpiryBounds(previous).complete)), Limit: marksPerDeadline}
+		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
+			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
+				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
+				service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
+					if isExpired {
+						service.expireThrough(watermark, previous, func() { service.partialExpiry.startPass(elapsed) })
+					}
+				})
+			} else {
+				service.partialExpiry.startPass(elapsed)
+			}
+		})
+	})
+}
+
+// confirmExpiry reports whether mark has expired by the directory's current retention, of which this node's copy may be old.
+// The caller has already read the row at expiredKey, so a later change of the retention fails its removals.
+func (service *Service) confirmExpiry(mark *pb.Row, elapsed time.Duration, done func(isExpired bool)) {
+	service.options.SyncRetention(func(failure *pb.Error) {
+		done(failure == nil && service.countExpiredMarks([]*pb.Row{mark}, elapsed) > 0)
+	})
+}
+
+// FenceExpiry replaces the row at expiredKey, so that no removal that an earlier retention allowed can still commit.
+func (service *Service) FenceExpiry(done func(*pb.Error)) {
+	serve := service.options.Coordinator.ServeDirectory
+	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		if response.Error != nil {
+			done(response.Error)
+			return
+		}
+		serve(&pb.Request{Write: parseExpiryBounds(response.Get.Row).makeWrite(response.Get.Row)}, func(response *pb.Response) {
+			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED { // A pass may continue from its own write.
+				service.FenceExpiry(done)
+			} else {
+				done(response.Error)
+			}
+		})
+	})
+}
+
+// expireThrough removes no row of a receipt that committed above watermark. previous is the row at expiredKey, or nil.
+func (service *Service) expireThrough(watermark hlc.Timestamp, previous *pb.Row, done func()) {
+	if service.isExpiring {
+		return
+	}
+	service.isExpiring = true
+	service.findExpiryCutoff(watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
+		if service.isExpiring = false; failure == nil {
+			request := &pb.Request{Write: makeExpiration(watermark, cutoff, previous)}
+			service.options.Coordinator.ServeDirectory(request, func(*pb.Response) { done() })
+		}
+	})
+}
+
+// countExpiredMarks returns the number of marks through the last one that was reached a retention ago.
+// The wall clock and elapsed, the running time, must agree on that.
+func (service *Service) countExpiredMarks(marks []*pb.Row, elapsed time.Duration) (count int) {
+	retention := service.options.GetRetention()
+	bound := service.options.Clock.GetPhysicalTime().Add(-retention)
+	for index, mark := range marks {
+		if hlc.Timestamp(mark.Timestamp) <= bound && elapsed-parseRunningTime(mark) >= retention {
+			count = index + 1
+		}
+	}
+	return count
+}
+
+// expiryBounds are the watermarks of the last range delete, and of the last removal of single receipts.
+type expiryBounds struct{ complete, partial hlc.Timestamp }
+
+// parseExpiryBounds takes the row at expiredKey, or nil.
+func parseExpiryBounds(row *pb.Row) expiryBounds {
+	complete, partial, _ := bytes.Cut(row.GetValue(), []byte("/"))
+	return expiryBounds{parseTimestamp(complete), parseTimestamp(partial)}
+}
+
+// makeWrite returns a write that replaces previous, the row at expiredKey or nil, with bounds. Every removal is part
+// of such a write, so the bounds never decrease, and a delayed removal cannot delete a name that has been used again.
+func (bounds expiryBounds) makeWrite(previous *pb.Row) *pb.WriteRequest {
+	key := []byte(expiredKey)
+	return &pb.WriteRequest{
+		Mutations:    []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(bounds.complete) + "/" + formatTimestamp(bounds.partial))}},
+		Precondition: &pb.Precondition{Key: key, IfAbsent: previous == nil, IfTimestamp: previous.GetTimestamp()},
+	}
+}
+
+// makeExpiration returns the write that removes the rows written at or before cutoff, which is at most watermark.
+// previous is the row at expiredKey, or nil.
+func makeExpiration(watermark, cutoff hlc.Timestamp, previous *pb.Row) *pb.WriteRequest {
+	write := expiryBounds{watermark, parseExpiryBounds(previous).partial}.makeWrite(previous)
+	write.RangeDeletes, write.Cutoff = []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, uint64(cutoff)
+	return write
+}

@@ -1,0 +1,120 @@
+package receipt
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The rows of the directory shard, as specified in docs/formats/receipts.md. One range delete
+// over rowPrefix expires them all by age.
+const (
+	rowPrefix         = "purge/"
+	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans or keys
+	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans or keys
+	earlyPrefix       = rowPrefix + "early/"         // PURGE_ID/PART: a copy of a span row that has a low timestamp
+	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
+	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
+	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
+	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
+	confirmedPrefix   = rowPrefix + "confirmed/"     // PURGE_ID: empty; the row's timestamp says when the purge was known to be erased
+	expiredKey        = rowPrefix + "expired"        // expiryBounds
+	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
+	// receipts of format version 1, which have no early rows.
+	uncheckedThroughKey = "purge-unchecked-through"
+	// valueHashesRemovedKey never expires. It exists once no claim has a hash of values.
+	valueHashesRemovedKey = "purge-value-hashes-removed"
+
+	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
+	maxPartBytes = 256 << 10
+	// keyOverheadBytes is the most that the encoding of a receipt adds to a key.
+	keyOverheadBytes = 4
+	// maxIndexedPrefixBytes bounds the number of scans in a search by span.
+	maxIndexedPrefixBytes = 32
+)
+
+// formatTimestamp returns text that sorts as timestamps do, and begins the IDs of the purges committed at timestamp.
+func formatTimestamp(timestamp hlc.Timestamp) string { return fmt.Sprintf("%016x", uint64(timestamp)) }
+
+// parseTimestamp reverses formatTimestamp, and returns zero for empty text.
+func parseTimestamp(text []byte) hlc.Timestamp {
+	value, _ := strconv.ParseUint(string(text), 16, 64)
+	return hlc.Timestamp(value)
+}
+
+func makePrefixSpan(prefix string) keyspan.Span { return keyspan.FromPrefix([]byte(prefix)) }
+
+// makeSpanAfter returns the keys under prefix whose timestamp is above the given one.
+func makeSpanAfter(prefix string, timestamp hlc.Timestamp) keyspan.Span {
+	return keyspan.Span{Start: makePrefixSpan(prefix + formatTimestamp(timestamp)).End, End: makePrefixSpan(prefix).End}
+}
+
+// getPurgeID returns the purge ID in the key of a receipt row or a span row.
+func getPurgeID(key []byte) string {
+	segments := strings.Split(string(key), "/")
+	return segments[len(segments)-2]
+}
+
+func getCommitTimestamp(purgeID string) hlc.Timestamp {
+	commit, _ := shardpb.ParsePurgeID(purgeID)
+	return commit
+}
+
+// splitBySize divides items into groups of about maxPartBytes, in order.
+func splitBySize[Item any](items []Item, getSize func(Item) int) (groups [][]Item) {
+	start, groupBytes := 0, 0
+	for index, item := range items {
+		groupBytes += getSize(item)
+		if groupBytes >= maxPartBytes || index == len(items)-1 {
+			groups, start, groupBytes = append(groups, items[start:index+1]), index+1, 0
+		}
+	}
+	return groups
+}
+
+// splitReceipt returns the parts in which the directory stores receipt: those with its spans, and then those with its keys.
+func splitReceipt(receipt *shardpb.Receipt) (parts []*shardpb.Receipt) {
+	addPart := func(spans []*pb.Span, keys [][]byte) {
+		parts = append(parts, &shardpb.Receipt{
+			Id: receipt.Id, Spans: spans, Keys: keys, Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name,
+			Principal: receipt.Principal, ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
+		})
+	}
+	for _, spans := range splitBySize(shardpb.MergeSpans(receipt.Spans), (*pb.Span).SizeVT) {
+		addPart(spans, nil)
+	}
+	for _, keys := range splitBySize(receipt.Keys, func(key []byte) int { return len(key) + keyOverheadBytes }) {
+		addPart(nil, keys)
+	}
+	return parts
+}
+
+// getPartHull returns the smallest span that contains the spans or keys of a part of splitReceipt.
+func getPartHull(part *shardpb.Receipt) keyspan.Span {
+	if len(part.Spans) > 0 {
+		return shardpb.GetHull(part.Spans)
+	}
+	return keyspan.Span{Start: part.Keys[0], End: keyspan.GetSuccessor(part.Keys[len(part.Keys)-1])}
+}
+
+// makeReceiptRows returns the rows of receipt. Part 0 comes last, so a receipt that has it is complete.
+func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
+	purgeID := receipt.GetPurgeID()
+	for number, part := range slices.Backward(splitReceipt(receipt)) {
+		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getPartHull(part)
+		spanKey := fmt.Appendf(nil, "%s%x/%s", spanPrefix, hull.GetCoveringPrefix(maxIndexedPrefixBytes), suffix)
+		rows = append(rows,
+			&pb.Mutation{Key: spanKey, Value: shardpb.MustMarshal(pb.NewSpan(hull))},
+			&pb.Mutation{Key: []byte(receiptPrefix + suffix), Value: shardpb.MustMarshal(part)})
+	}
+	if receipt.Name != "" {
+		rows = append(rows, &pb.Mutation{Key: []byte(namePrefix + receipt.Name), Value: []byte(purgeID)})
+	}
+	return rows
+}

@@ -1,0 +1,73 @@
+// Package receipt stores the receipts and the names of purges, finds them, reports their erasure, and expires them.
+//
+// Service runs on every node's loop. Catalog blocks, and serves operators' requests.
+package receipt
+
+import (
+	"log/slog"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/purge/hold"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// Options configures a Service.
+type Options struct {
+	// ErasureDeadline is the node's flag.
+	ErasureDeadline time.Duration
+
+	Loop        env.Loop
+	Clock       *hlc.Clock
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Holds       *hold.Manager
+	Logger      *slog.Logger
+	// GetRetention returns how long the receipt of an erased purge is kept, by the node's copy of the settings.
+	GetRetention func() time.Duration
+	// SyncRetention succeeds once GetRetention reflects every change that had succeeded before the call.
+	SyncRetention func(done func(*pb.Error))
+}
+
+// Stats describes the receipts of the shards that a node leads.
+type Stats struct {
+	PublishedReceiptCount   uint64
+	UnpublishedReceiptCount int
+}
+
+// Service is one node's access to the receipts. It belongs to the node's loop.
+type Service struct {
+	options   Options
+	publisher publisher
+	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
+	markedThrough map[string]hlc.Timestamp
+	runningTime   runningTime
+	isExpiring    bool
+	partialExpiry partialExpiry
+	undone        undoneCache
+	stats         Stats
+}
+
+// NewService returns a service that publishes the receipts of options.Store. It is called before the loop runs.
+func NewService(options Options) *Service {
+	service := &Service{options: options, markedThrough: map[string]hlc.Timestamp{}}
+	service.partialExpiry.service = service
+	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
+	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
+	return service
+}
+
+// GetStats returns the current counters.
+func (service *Service) GetStats() Stats {
+	stats := service.stats
+	for _, shard := range service.publisher.shards {
+		stats.UnpublishedReceiptCount += len(shard.receipts)
+	}
+	return stats
+}
