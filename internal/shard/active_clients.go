@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"unsafe"
 
@@ -12,7 +11,7 @@ import (
 const (
 	// maxSealedResultCount bounds what the next request of a sealed client decodes. A client with more results stays active.
 	maxSealedResultCount = 16
-	// activeClientBytes is the memory of an active client with one block of results, including its map entry.
+	// activeClientBytes is the memory of an active client with one block of results, including its slots in the index.
 	activeClientBytes = int64(unsafe.Sizeof(clientResults{})) + 48
 	resultBlockBytes  = int64(unsafe.Sizeof(storedResult{})) * maxResultBlockLength
 )
@@ -22,28 +21,30 @@ func (table *resultTable) activateClient(clientID uint64) *clientResults {
 	table.sealExcessClients()
 	switch slot, position := table.sealed.findRecord(clientID); {
 	case slot == nil:
-		table.clients[clientID] = new(clientResults)
+		table.clients.putClient(clientID, new(clientResults))
 	case 4*slot.liveCount > len(slot.clientIDs):
-		table.clients[clientID] = slot.decodeClient(position)
+		table.clients.putClient(clientID, slot.decodeClient(position))
 		slot.supersedeRecord(position)
 	default: // This bounds the memory of superseded records.
-		maps.Insert(table.clients, slot.listClients)
+		for movedID, moved := range slot.listClients {
+			table.clients.putClient(movedID, moved)
+		}
 		*slot = segmentSlot{}
 	}
-	return table.clients[clientID]
+	return table.clients.getClient(clientID)
 }
 
 // sealExcessClients moves the active clients to segments if there are too many.
 func (table *resultTable) sealExcessClients() {
 	limit := cmp.Or(table.activeClientLimit, maxSegmentClientCount)
-	if len(table.clients) < table.unsealableCount+limit {
+	if table.clients.count < table.unsealableCount+limit {
 		return
 	}
 	var records []*shardpb.ClientResults
-	retained := map[uint64]*clientResults{}
-	for _, clientID := range slices.Sorted(maps.Keys(table.clients)) {
-		if client := table.clients[clientID]; client.results.isLongerThan(maxSealedResultCount) {
-			retained[clientID] = client
+	var retained clientIndex
+	for _, clientID := range table.clients.listSortedIDs() {
+		if client := table.clients.getClient(clientID); client.results.isLongerThan(maxSealedResultCount) {
+			retained.putClient(clientID, client)
 		} else {
 			records = append(records, client.exportRecord(clientID))
 		}
@@ -51,12 +52,12 @@ func (table *resultTable) sealExcessClients() {
 	for chunk := range slices.Chunk(records, limit) {
 		table.sealed.addSegment(table.sealed.encodeSegment(chunk))
 	}
-	table.clients, table.unsealableCount = retained, len(retained)
+	table.clients, table.unsealableCount = retained, retained.count
 }
 
 // findClient returns the client's record, which may be empty, without activating it.
 func (table *resultTable) findClient(clientID uint64) *clientResults {
-	if client := table.clients[clientID]; client != nil {
+	if client := table.clients.getClient(clientID); client != nil {
 		return client
 	}
 	if slot, position := table.sealed.findRecord(clientID); slot != nil {
@@ -85,7 +86,7 @@ func (machine *Machine) GetResultStats() ResultStats {
 	table := &machine.results
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	activeBytes := int64(len(table.clients))*activeClientBytes + int64(table.extraBlockCount)*resultBlockBytes
+	activeBytes := int64(table.clients.count)*activeClientBytes + int64(table.extraBlockCount)*resultBlockBytes
 	return ResultStats{MemoryBytes: activeBytes + table.sealed.getMemoryBytes(), UnpublishedBytes: table.sealed.unpublishedBytes}
 }
 

@@ -217,10 +217,10 @@ func TestDeduplicationStateFollowsTheRequestsInFlight(t *testing.T) {
 	}
 	node.applyLog(firstShardID, log.finishEntry(), false)
 	machine := node.machines[firstShardID]
-	require.LessOrEqual(t, len(slices.Concat(machine.results.clients[1].results.blocks...)), 202)
+	require.LessOrEqual(t, len(slices.Concat(machine.results.clients.getClient(1).results.blocks...)), 202)
 	gc := encodeCommand(hlc.Timestamp(2*RequestLifetime), &shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{}}})
 	node.applyLog(firstShardID, append(log.entries, makeEntry(len(log.entries), gc)), false)
-	require.Empty(t, machine.results.clients)
+	require.Zero(t, machine.results.clients.count)
 }
 
 func TestFollowerAllocatesNothingPerPlainWrite(t *testing.T) {

@@ -41,6 +41,6 @@ func (table *resultTable) prefetchClients(commands []byte) {
 		}
 	}
 	for _, clientID := range clientIDs[:clientCount] {
-		prefetch.LoadValue(table.clients[clientID])
+		prefetch.LoadValue(table.clients.getClient(clientID))
 	}
 }

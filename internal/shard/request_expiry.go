@@ -37,18 +37,19 @@ func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
 	// Only the last step may skip a record, so a client that has bounds already must not be left to it.
 	for clientID := range table.expired {
 		if slot, position := table.sealed.findRecord(clientID); slot != nil && slot.lowestRequestTimestamp < bound {
-			table.clients[clientID] = slot.decodeClient(position)
+			table.clients.putClient(clientID, slot.decodeClient(position))
 			slot.supersedeRecord(position)
 		}
 	}
 	table.extraBlockCount = 0
-	for clientID, client := range table.clients {
-		if !table.expireClientResults(clientID, client, bound) {
-			delete(table.clients, clientID)
+	var retained clientIndex
+	for clientID, client := range table.clients.listClients {
+		if table.expireClientResults(clientID, client, bound) {
+			retained.putClient(clientID, client)
 		}
 		table.extraBlockCount += client.results.getExtraBlockCount()
 	}
-	table.unsealableCount = min(table.unsealableCount, len(table.clients))
+	table.clients, table.unsealableCount = retained, min(table.unsealableCount, retained.count)
 	table.limitExpiredClients()
 	// The newest segments raise the threshold, which then refuses the IDs of the older ones without their being read.
 	for slot := range table.sealed.listSlots {

@@ -22,7 +22,7 @@ func TestEvictedIDsStayRefusedBeyondTheClientLimitAndACheckpoint(t *testing.T) {
 		}
 	}
 	table.expireResults(hlc.MaxTimestamp, 0)
-	require.Empty(t, table.clients)
+	require.Zero(t, table.clients.count)
 	require.Len(t, table.expired, MaxExpiredClientCount)
 	require.Equal(t, firstTimestamp+excessCount, table.threshold)
 

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,9 +18,12 @@ import (
 
 // encodeUnsealedResults returns an encoding that does not depend on which clients are sealed.
 func encodeUnsealedResults(state *State, table *resultTable) string {
-	unsealed := resultTable{threshold: table.threshold, expired: table.expired, clients: maps.Clone(table.clients)}
+	unsealed := resultTable{threshold: table.threshold, expired: table.expired, clients: table.clients}
+	unsealed.clients.slots = slices.Clone(table.clients.slots)
 	for slot := range table.sealed.listSlots {
-		maps.Insert(unsealed.clients, slot.listClients)
+		for clientID, client := range slot.listClients {
+			unsealed.clients.putClient(clientID, client)
+		}
 	}
 	return string(encodeMetadata(state, &unsealed))
 }
