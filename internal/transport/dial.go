@@ -100,7 +100,7 @@ func (network *TCP) adoptConnection(result *handshake) error {
 	}
 	link := &connection{handshake: result, network: network, owner: state, queues: newSendQueues(&network.sendBudget)}
 	link.tls, _ = result.stream.(*tls.Conn)
-	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage}
+	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage, prefetchers: &network.prefetchers}
 	var err error
 	if link.watch, err = network.options.Loop.Watch(result.socket.GetDescriptor(), link.handleReady); err != nil {
 		return err

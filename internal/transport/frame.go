@@ -18,6 +18,9 @@ const (
 
 	// frameGoodbye is the kind of a sender's last frame. The other kinds are the channels.
 	frameGoodbye = 0xff
+
+	// maxGroupMessageCount keeps what a Prefetcher loads within the processor's first cache.
+	maxGroupMessageCount = 16
 )
 
 var (
@@ -42,6 +45,8 @@ func appendFrameHeader(buffer []byte, kind byte, bodyBytes int, timestamp hlc.Ti
 type frameDecoder struct {
 	onTimestamp func(hlc.Timestamp)
 	onMessage   func(channel Channel, payload []byte)
+	prefetchers *[ChannelCount]Prefetcher
+	group       [maxGroupMessageCount][]byte
 
 	header         []byte
 	channel        Channel
@@ -103,7 +108,19 @@ func (decoder *frameDecoder) decodeHeader() error {
 
 func (decoder *frameDecoder) decodeBody(input []byte) error {
 	message := &decoder.messages[decoder.channel]
-	for len(input) > 0 && fillBuffer(&message.header, &input, messageHeaderBytes) {
+	for len(input) > 0 {
+		if len(message.header) == 0 && decoder.prefetchers[decoder.channel] != nil {
+			if groupBytes := measureGroup(input); groupBytes > 0 {
+				if err := decoder.deliverGroup(slices.Clone(input[:groupBytes])); err != nil {
+					return err
+				}
+				input = input[groupBytes:]
+				continue
+			}
+		}
+		if !fillBuffer(&message.header, &input, messageHeaderBytes) {
+			break
+		}
 		payloadBytes := int(binary.LittleEndian.Uint32(message.header))
 		if payloadBytes > MaxMessageBytes {
 			return fmt.Errorf("message of %d bytes on channel %d exceeds the limit of %d", payloadBytes, decoder.channel, MaxMessageBytes)
@@ -112,12 +129,51 @@ func (decoder *frameDecoder) decodeBody(input []byte) error {
 		if !fillBuffer(&message.payload, &input, payloadBytes) {
 			break
 		}
-		payload, expected := message.payload, binary.LittleEndian.Uint32(message.header[4:])
-		if actual := crc32.Checksum(payload, checksumTable); actual != expected {
-			return fmt.Errorf("checksum mismatch on channel %d: expected %#08x, actual %#08x", decoder.channel, expected, actual)
+		payload := message.payload
+		if err := decoder.checkMessage(message.header, payload); err != nil {
+			return err
 		}
 		message.header, message.payload = message.header[:0], nil
 		decoder.onMessage(decoder.channel, payload)
 	}
+	return nil
+}
+
+func (decoder *frameDecoder) checkMessage(header, payload []byte) error {
+	if expected, actual := binary.LittleEndian.Uint32(header[4:]), crc32.Checksum(payload, checksumTable); actual != expected {
+		return fmt.Errorf("checksum mismatch on channel %d: expected %#08x, actual %#08x", decoder.channel, expected, actual)
+	}
+	return nil
+}
+
+// measureGroup returns the size of the whole messages at the start of input that fit in one group.
+func measureGroup(input []byte) (groupBytes int) {
+	input = input[:min(len(input), MaxGroupBytes)]
+	for count := 0; count < maxGroupMessageCount && groupBytes+messageHeaderBytes <= len(input); count++ {
+		end := groupBytes + messageHeaderBytes + int(binary.LittleEndian.Uint32(input[groupBytes:]))
+		if end > len(input) {
+			break
+		}
+		groupBytes = end
+	}
+	return groupBytes
+}
+
+// deliverGroup delivers the messages that measureGroup has found. They alias encoded.
+func (decoder *frameDecoder) deliverGroup(encoded []byte) error {
+	payloads := decoder.group[:0]
+	for len(encoded) > 0 {
+		end := messageHeaderBytes + int(binary.LittleEndian.Uint32(encoded))
+		payload := encoded[messageHeaderBytes:end:end]
+		if err := decoder.checkMessage(encoded, payload); err != nil {
+			return err
+		}
+		payloads, encoded = append(payloads, payload), encoded[end:]
+	}
+	decoder.prefetchers[decoder.channel](payloads)
+	for _, payload := range payloads {
+		decoder.onMessage(decoder.channel, payload)
+	}
+	clear(payloads)
 	return nil
 }

@@ -16,6 +16,7 @@ type decodedMessages [ChannelCount][]string
 func decodeInPieces(input []byte, pieceBytes int) (messages decodedMessages, err error) {
 	decoder := frameDecoder{
 		onTimestamp: func(hlc.Timestamp) {},
+		prefetchers: &[ChannelCount]Prefetcher{ChannelReplica: func([][]byte) {}},
 		onMessage:   func(channel Channel, payload []byte) { messages[channel] = append(messages[channel], string(payload)) },
 	}
 	for len(input) > 0 && err == nil {
@@ -41,7 +42,7 @@ func TestFramesRoundTripInAnyPieces(t *testing.T) {
 		queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
 		var expected decodedMessages
 		var encoded []byte
-		for range rapid.IntRange(1, 12).Draw(t, "messageCount") {
+		for range rapid.IntRange(1, 60).Draw(t, "messageCount") {
 			channel := Channel(rapid.IntRange(0, int(ChannelCount)-1).Draw(t, "channel"))
 			payload := makePayload(rapid.IntRange(0, 80<<10).Draw(t, "payloadBytes"))
 			if queues.pushMessage(channel, [][]byte{payload}) {
@@ -112,4 +113,25 @@ func TestLargePartsAreSharedAndKeepTheirOrder(t *testing.T) {
 	actual, err := decodeInPieces(encoded, 100_000)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(expected[ChannelReplica], actual[ChannelReplica]))
+}
+
+func TestPrefetcherSeesBoundedGroupsBeforeTheHandler(t *testing.T) {
+	queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
+	for _, size := range append(slices.Repeat([]int{10}, maxGroupMessageCount+2), MaxGroupBytes, MaxGroupBytes/2, MaxGroupBytes/2) {
+		queues.pushMessage(ChannelReplica, [][]byte{makePayload(size)})
+	}
+	var actual [][2]int
+	deliveredCount, encoded := 0, queues.appendFrames(nil, 1)
+	decoder := frameDecoder{
+		onTimestamp: func(hlc.Timestamp) {}, onMessage: func(Channel, []byte) { deliveredCount++ },
+		prefetchers: &[ChannelCount]Prefetcher{
+			ChannelReplica: func(payloads [][]byte) { actual = append(actual, [2]int{deliveredCount, len(payloads)}) },
+		},
+	}
+	require.NoError(t, decoder.decodeBytes(encoded))
+	require.Equal(t, [][2]int{{0, 16}, {16, 2}, {19, 1}, {20, 1}}, actual)
+
+	encoded[frameHeaderBytes+messageHeaderBytes] ^= 1
+	require.ErrorContains(t, decoder.decodeBytes(encoded), "checksum mismatch")
+	require.Equal(t, 21, deliveredCount)
 }

@@ -84,6 +84,7 @@ type peer struct {
 type TCP struct {
 	options     TCPOptions
 	handlers    [ChannelCount]Handler
+	prefetchers [ChannelCount]Prefetcher
 	subscribers []func(identity.NodeID)
 	peers       map[identity.NodeID]*peer
 	connections map[*connection]struct{}
@@ -147,6 +148,11 @@ func (network *TCP) Close() {
 
 // Register implements Transport.
 func (network *TCP) Register(channel Channel, handler Handler) { network.handlers[channel] = handler }
+
+// RegisterPrefetcher implements Transport.
+func (network *TCP) RegisterPrefetcher(channel Channel, prefetcher Prefetcher) {
+	network.prefetchers[channel] = prefetcher
+}
 
 // SubscribeDisconnect implements Transport.
 func (network *TCP) SubscribeDisconnect(callback func(identity.NodeID)) {

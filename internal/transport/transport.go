@@ -20,6 +20,9 @@ const MaxMessageBytes = 64 << 20
 // share a larger part, so its sender must never modify it.
 const MaxCopiedBytes = 1 << 20
 
+// MaxGroupBytes bounds the messages that a Prefetcher sees at once. A retained one keeps the others in memory.
+const MaxGroupBytes = 16 << 10
+
 // MaxLazyDelay is the longest time for which SendLazy holds a message.
 const MaxLazyDelay = 40 * time.Millisecond
 
@@ -39,10 +42,16 @@ const (
 // Handler receives one message, on the loop. It may retain payload, and must not modify it.
 type Handler = func(from identity.NodeID, payload []byte)
 
+// Prefetcher sees messages that have arrived together before the Handler gets each, so that it can overlap their
+// cache misses. It must have no observable effect, and must not retain the slice.
+type Prefetcher = func(payloads [][]byte)
+
 // Transport is one node's connection to its peers. Only the node's loop may use it.
 type Transport interface {
 	// Register sets the handler of channel. Messages on a channel without one are dropped.
 	Register(channel Channel, handler Handler)
+	// RegisterPrefetcher sets the prefetcher of channel. Its messages then share allocations of up to MaxGroupBytes.
+	RegisterPrefetcher(channel Channel, prefetcher Prefetcher)
 	// Send joins parts into one message, which leaves in env.PhaseSend. It retains those above
 	// MaxCopiedBytes. It returns false if it dropped the message: the address is unknown, the queue
 	// is full or the message is too large.

@@ -139,6 +139,7 @@ type Transport struct {
 	clusterID   identity.ClusterID
 	clock       *hlc.Clock
 	handlers    [transport.ChannelCount]transport.Handler
+	prefetchers [transport.ChannelCount]transport.Prefetcher
 	subscribers []func(identity.NodeID)
 	addresses   map[identity.NodeID]string
 	boots       map[identity.NodeID]*Process // The latest boot seen of each peer.
@@ -192,6 +193,11 @@ func (network *Transport) Reattach() {
 // Register implements transport.Transport.
 func (network *Transport) Register(channel transport.Channel, handler transport.Handler) {
 	network.handlers[channel] = handler
+}
+
+// RegisterPrefetcher implements transport.Transport.
+func (network *Transport) RegisterPrefetcher(channel transport.Channel, prefetcher transport.Prefetcher) {
+	network.prefetchers[channel] = prefetcher
 }
 
 // SetAddress implements transport.Transport.
@@ -337,6 +343,9 @@ func (network *Transport) deliverMessage(sender *Transport, incoming *message, t
 	*received = receipt{max(received.sendEvent, incoming.sendEvent), max(received.echoEvent, incoming.echoEvent)}
 	if network.clock != nil {
 		network.clock.Observe(timestamp)
+	}
+	if prefetcher := network.prefetchers[incoming.channel]; prefetcher != nil {
+		prefetcher([][]byte{incoming.payload})
 	}
 	if handler := network.handlers[incoming.channel]; handler != nil {
 		handler(sender.node, incoming.payload)
