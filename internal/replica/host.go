@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -111,6 +112,8 @@ type Stats struct {
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
 type Host struct {
 	HostOptions
+	// Stages measures the requests of all replicas.
+	Stages    *stagetrace.Recorder
 	stats     Stats
 	floor     floorState
 	encoder   encoder
@@ -178,6 +181,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: flow.NewLatencies()}
+	host.Stages = stagetrace.NewRecorder(options.Loop.GetMonotonicTime)
 	host.leadersBySuccessor = make(map[identity.NodeID][]*Replica)
 	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4

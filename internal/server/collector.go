@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/metrics"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // nodeCollector reads the node's state for each scrape.
@@ -89,6 +90,12 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	if disk, err := server.Node.Store.Disk.MeasureDisk(); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
+	}
+	stageDuration := prometheus.NewDesc(metrics.NamePrefix+"stage_duration_seconds",
+		"Time that a sample of the reads and writes spends in each stage.", []string{"stage"}, nil)
+	for stage := range stagetrace.StageCount {
+		count, sum, cumulativeCounts := server.Node.Store.GetStages().GetHistogram(stage)
+		output <- prometheus.MustNewConstHistogram(stageDuration, count, sum, cumulativeCounts, stage.String())
 	}
 	for component, stats := range sample.stats {
 		visitNumbers(component, reflect.ValueOf(stats), func(name string, value float64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // ReplicaInfo describes a running replica.
@@ -71,6 +72,9 @@ func (store *Store) GetStats() Stats {
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.Disk.GetUsage().TotalBytes, store.Disk.GetUsage().AvailableBytes
 	return stats
 }
+
+// GetStages returns the stage histograms of the requests.
+func (store *Store) GetStages() *stagetrace.Recorder { return store.host.Stages }
 
 // HasReplicas reports whether a replica is running.
 func (store *Store) HasReplicas() bool {
