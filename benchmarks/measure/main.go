@@ -26,7 +26,8 @@ type options struct {
 	roundCount                  int
 	seed                        uint64
 	serverCores, generatorCores string
-	usesTLS                     bool
+	usesTLS, printsDetails      bool
+	generator                   string
 	postgresWorkerCount         uint8
 	clusterDirectory            string
 	extraServerFlags            []string
@@ -56,6 +57,8 @@ func parseOptions(arguments []string) (*options, error) {
 	parsed := &options{pointName: arguments[0], point: points[arguments[0]]}
 	flags := pflag.NewFlagSet("measure "+parsed.pointName, pflag.ContinueOnError)
 	flags.StringSliceVar(&parsed.servers, "servers", []string{"."}, "each a tidemark executable, '.' to build this checkout, or 'postgres'")
+	flags.StringVar(&parsed.generator, "generator", "", "the tidemark executable that generates the load (default: each server's own)")
+	flags.BoolVar(&parsed.printsDetails, "details", false, "also print the stages of requests, and the work per second and per row")
 	flags.StringSliceVar(&parsed.shapeNames, "shapes", []string{"messaging"}, fmt.Sprint("'all', or some of ", listNames(shapes)))
 	flags.IntVar(&parsed.roundCount, "rounds", 1, "the runs of each server on each shape")
 	flags.Uint64Var(&parsed.seed, "seed", 1, "the seed of the first round")
@@ -101,6 +104,8 @@ func (options *options) validateOptions() error {
 	switch {
 	case needsTidemark && slices.Contains(options.servers, postgresServer):
 		return errors.New("--servers has postgres, which supports neither the point aged nor --tls, --nodes, --dir or --endpoints")
+	case options.printsDetails && (options.usesTLS || options.endpoints != ""):
+		return errors.New("--details supports neither --tls nor --endpoints")
 	case options.generatorCount > 1 && options.endpoints == "":
 		return fmt.Errorf("--generator-count is %d, expected 1 without --endpoints", options.generatorCount)
 	case options.usesTLS && options.endpoints != "":
@@ -132,6 +137,9 @@ func runRounds(ctx context.Context, options *options) error {
 				if report != nil {
 					results = append(results, result{shapeName, index, report})
 					fmt.Println(formatResult(options, results[len(results)-1]))
+					if len(run.samples) == 2 {
+						fmt.Println(formatDetails(run.samples[0], run.samples[1], run.nodeCount, report.RowsPerSecond))
+					}
 				}
 				if err != nil {
 					return err

@@ -27,10 +27,9 @@ var points = map[string]point{
 		serverFlags: shortHistoryFlags, workloadFlags: "--tenants=6000 --retention=60s",
 	},
 	// Each node has its share of 470,000 rows/s and 9,000 shards on 120 nodes.
-	"fleet-rate": {
-		nodeCount: 9, shardsPerNode: 75, clientCount: 200, ratePerNode: 3917,
-		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
-	},
+	"fleet-rate": newFleetPoint(3917),
+	// The fivefold peak of that rate.
+	"fleet-peak": newFleetPoint(5 * 3917),
 	"aged": {
 		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 14_000, nodeMemoryMiB: 1536, isAged: true,
 		warmUp: 30 * time.Second, duration: time.Minute, workloadFlags: "--retention=2160h",
@@ -40,6 +39,13 @@ var points = map[string]point{
 	"callers":   newShortPoint(1, 0, "--callers=16"),
 	// A burst reaches 80% of the rate of peak.
 	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
+}
+
+func newFleetPoint(ratePerNode int) point {
+	return point{
+		nodeCount: 20, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode,
+		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
+	}
 }
 
 func newShortPoint(clientCount, ratePerNode int, workloadFlags string) point {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/exec"
@@ -23,17 +24,24 @@ type run struct {
 	serverIndex, round    int
 	executable, shapeName string
 	// connectionFlags lead a command to the cluster.
-	connectionFlags []string
-	dataDirectories []string
+	connectionFlags            []string
+	addresses, dataDirectories []string
+	// samples are those of the last generator, with --details.
+	samples []metricSample
 }
 
 // runCommand returns the standard output of a command, also if it fails. Empty cores keep this process's CPUs.
 func runCommand(ctx context.Context, cores string, arguments ...string) ([]byte, error) {
+	return runCommandWithProgress(ctx, cores, os.Stderr, arguments)
+}
+
+// runCommandWithProgress is runCommand with progress as the standard error.
+func runCommandWithProgress(ctx context.Context, cores string, progress io.Writer, arguments []string) ([]byte, error) {
 	if cores != "" {
 		arguments = append([]string{"taskset", "--cpu-list", cores}, arguments...)
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Stderr, command.Cancel = os.Stderr, func() error { return command.Process.Signal(os.Interrupt) }
+	command.Stderr, command.Cancel = progress, func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("%s: %w", strings.Join(arguments, " "), err)
@@ -104,7 +112,7 @@ func (run *run) startCluster(ctx context.Context, directory string) error {
 	for _, node := range cluster.Nodes {
 		log.Printf("node %s, pid %d, %s", node.Address, node.ProcessID, node.DataDirectory)
 		run.connectionFlags = append(run.connectionFlags, "--endpoints="+node.Address)
-		run.dataDirectories = append(run.dataDirectories, node.DataDirectory)
+		run.addresses, run.dataDirectories = append(run.addresses, node.Address), append(run.dataDirectories, node.DataDirectory)
 	}
 	return nil
 }
@@ -159,7 +167,15 @@ func (run *run) runWorkload(ctx context.Context, flags []string) (*workload.Repo
 }
 
 func (run *run) readReport(ctx context.Context, argumentLists ...[]string) (*workload.Report, error) {
-	output, err := runCommand(ctx, run.generatorCores, append([]string{run.executable}, slices.Concat(argumentLists...)...)...)
+	generator, progress, sampler := run.executable, io.Writer(os.Stderr), &detailSampler{ctx: ctx, addresses: run.addresses}
+	if run.servers[run.serverIndex] != postgresServer {
+		generator = cmp.Or(run.generator, generator)
+		if run.printsDetails {
+			progress = io.MultiWriter(progress, sampler)
+		}
+	}
+	output, err := runCommandWithProgress(ctx, run.generatorCores, progress, append([]string{generator}, slices.Concat(argumentLists...)...))
+	run.samples = sampler.samples
 	var report workload.Report
 	if decodeError := json.Unmarshal(output, &report); decodeError != nil {
 		return nil, cmp.Or(err, decodeError)
