@@ -4,7 +4,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -42,7 +41,7 @@ func (gate *Gate) ConfirmRoles(done func(*pb.Error)) {
 // findLedKey returns a key of a local data shard that has a leader, or else the lowest key.
 func (gate *Gate) findLedKey() []byte {
 	for _, replica := range gate.options.Store.ListReplicas() {
-		if replica.Leader != 0 && replica.Descriptor.GetShardID() != identity.DirectoryShardID {
+		if replica.Leader != 0 && !replica.Descriptor.GetShardID().IsSystem() {
 			return replica.Descriptor.Start
 		}
 	}

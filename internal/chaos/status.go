@@ -112,7 +112,7 @@ func getHealthError(status *pb.ClusterStatus) error {
 func (harness *Harness) FindLeader(key []byte) (leader *local.Node, descriptor *pb.ShardDescriptor) {
 	harness.WaitForStatus(fmt.Sprintf("the shard of key %q has a leader", key), func(status *pb.ClusterStatus) error {
 		for _, shard := range status.Shards {
-			if descriptor = shard.Route.Shard; descriptor.GetKeySpan().ContainsKey(key) && shard.IsAvailable {
+			if descriptor = shard.Route.Shard; !descriptor.GetShardID().IsSystem() && descriptor.GetKeySpan().ContainsKey(key) && shard.IsAvailable {
 				if leader = harness.Cluster.FindNode(identity.NodeID(shard.Route.LeaderNodeId)); leader != nil && !harness.isDown(leader) {
 					return nil
 				}

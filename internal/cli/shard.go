@@ -35,6 +35,7 @@ func newShardCommand(app *app) *cobra.Command {
 type shardRecord struct {
 	ID          uint64   `json:"id"`
 	IsDirectory bool     `json:"is_directory"`
+	IsSystem    bool     `json:"is_system"`
 	Start       string   `json:"start"`
 	StartHex    string   `json:"start_hex,omitempty"`
 	End         string   `json:"end"`
@@ -73,7 +74,7 @@ func (app *app) printShardList(ctx context.Context, fleet pb.FleetClient, isSele
 		record := shardRecord{
 			ID: descriptor.Id, IsDirectory: descriptor.GetShardID() == identity.DirectoryShardID, Generation: descriptor.Generation,
 			Leader: shard.Route.LeaderNodeId, Voters: listVoterIDs(descriptor), IsMoving: placement.IsChanging(descriptor),
-			StoredBytes: shard.StoredBytes, RequestRate: shard.RequestRate,
+			IsSystem: descriptor.GetShardID().IsSystem(), StoredBytes: shard.StoredBytes, RequestRate: shard.RequestRate,
 		}
 		record.Start, record.StartHex = app.encodeData(descriptor.Start)
 		record.End, record.EndHex = app.encodeData(descriptor.End)
@@ -92,6 +93,8 @@ func (app *app) printShardList(ctx context.Context, fleet pb.FleetClient, isSele
 			}
 			if record.IsDirectory {
 				span = "(directory)"
+			} else if record.IsSystem {
+				span = "(receipts)"
 			}
 			printRow(writer, record.ID, leader, voters, formatByteCount(record.StoredBytes), int(record.RequestRate), span)
 		}
@@ -114,7 +117,7 @@ func newShardListCommand(app *app) *cobra.Command {
 					return err
 				}
 				isInSpan = func(shard *pb.ShardDescriptor) bool {
-					return shard.GetShardID() != identity.DirectoryShardID && shard.GetKeySpan().Overlaps(span)
+					return !shard.GetShardID().IsSystem() && shard.GetKeySpan().Overlaps(span)
 				}
 			}
 			return app.printShardList(ctx, fleet, func(shard *pb.ShardDescriptor) bool {

@@ -125,7 +125,7 @@ func (report *verifyReport) addShard(shard *pb.ShardVerification) {
 		}
 		isMismatch = isMismatch || !bytes.Equal(first.Hash, replica.Hash) || first.RowCount != replica.RowCount
 	}
-	if identity.ShardID(shard.ShardId) != identity.DirectoryShardID {
+	if !identity.ShardID(shard.ShardId).IsSystem() {
 		report.ReadTimestamp = shard.ReadTimestamp
 		report.ShardCount++
 		report.ReplicaCount += replicaCount

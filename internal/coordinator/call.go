@@ -34,7 +34,7 @@ func (coordinator *Coordinator) scheduleRetry(backoff time.Duration, retry func(
 // job holds what the shard calls of one request or one commit phase have in common.
 type job struct {
 	coordinator *Coordinator
-	isDirectory bool
+	isSystem    bool
 	// principal is the user who made the request, or empty.
 	principal string
 	// timeout limits the retries on each shard. Zero means no limit.
@@ -45,7 +45,7 @@ type job struct {
 	isCancelled bool
 }
 
-func (job *job) getRoutes() *routing.Cache { return job.coordinator.getRoutes(job.isDirectory) }
+func (job *job) getRoutes() *routing.Cache { return job.coordinator.getRoutes(job.isSystem) }
 
 func (job *job) getTime() time.Duration { return job.coordinator.options.Loop.GetMonotonicTime() }
 
@@ -68,7 +68,7 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 
 // addRoute completes a request that is sent under route.
 func (job *job) addRoute(request *coordinatorpb.ShardRequest, route *pb.Route) {
-	request.IsDirectory, request.Principal, request.Term = job.isDirectory, job.principal, route.GetTerm()
+	request.IsSystem, request.Principal, request.Term = job.isSystem, job.principal, route.GetTerm()
 	// The response has a route only if the term differs, and a route without a leader needs one.
 	if route.GetLeaderNodeId() == 0 {
 		request.Term = 0
@@ -81,7 +81,7 @@ func (coordinator *Coordinator) sendRequest(node identity.NodeID, request *coord
 	done func(*coordinatorpb.ShardResponse),
 ) {
 	loop, router := coordinator.options.Loop, coordinator.router
-	if router.GetRequestCount(node) >= maxCallCount && !request.IsDirectory {
+	if router.GetRequestCount(node) >= maxCallCount && !request.IsSystem {
 		loop.Post(func() {
 			done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 				"node %d has %d unanswered calls to node %d", coordinator.options.NodeID, maxCallCount, node)})
@@ -95,7 +95,7 @@ func (coordinator *Coordinator) sendRequest(node identity.NodeID, request *coord
 		}
 		for _, routes := range [...][]*pb.Route{response.Routes, response.Error.GetRoutes()} {
 			for _, route := range routes {
-				coordinator.getRoutes(route.GetShard().GetShardID() == identity.DirectoryShardID).Update(route)
+				coordinator.getRoutes(route.GetShard().GetShardID().IsSystem()).Update(route)
 			}
 		}
 		done(response)

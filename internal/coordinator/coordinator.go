@@ -47,9 +47,9 @@ type Options struct {
 	Store    *store.Store
 	Endpoint *rpc.Endpoint
 	Liveness *liveness.Monitor
-	// Routes holds the data shards, and DirectoryRoutes only the directory shard. The coordinator
+	// Routes holds the data shards, and SystemRoutes the system shards. The coordinator
 	// adds the routes that it learns from responses.
-	Routes, DirectoryRoutes *routing.Cache
+	Routes, SystemRoutes *routing.Cache
 }
 
 // Stats counts a coordinator's work.
@@ -107,7 +107,7 @@ func New(options Options) *Coordinator {
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
-		respond(&coordinatorpb.Probe{Route: coordinator.FindRoute(probe.Key, probe.IsDirectory)})
+		respond(&coordinatorpb.Probe{Route: coordinator.FindRoute(probe.Key, probe.IsSystem)})
 	})
 	options.Store.Subscribe(store.Observer{
 		OnLeaderState:    coordinator.observeLeaderState,
@@ -128,14 +128,9 @@ func (coordinator *Coordinator) Serve(request *pb.Request, respond Responder) {
 	coordinator.serve(request, false, respond)
 }
 
-// ServeDirectory is Serve for the key space of the directory shard.
-func (coordinator *Coordinator) ServeDirectory(request *pb.Request, respond Responder) {
-	coordinator.serve(request, true, respond)
-}
-
-func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, respond Responder) {
+func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respond Responder) {
 	size := request.SizeVT()
-	if !isDirectory { // Client load must not starve the cluster's own metadata requests.
+	if !isSystem { // Client load must not starve the cluster's own metadata requests.
 		failure := coordinator.checkCapacity(size)
 		if failure != nil {
 			respond(&pb.Response{Error: failure})
@@ -147,7 +142,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 		coordinator.endRequest(size)
 		respond(response)
 	}
-	job := &job{coordinator: coordinator, isDirectory: isDirectory, timeout: requestTimeout}
+	job := &job{coordinator: coordinator, isSystem: isSystem, timeout: requestTimeout}
 	job.principal = cmp.Or(request.Principal, request.Write.GetPurge().GetPrincipal())
 	switch {
 	case request.Write != nil:
@@ -161,7 +156,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 	case request.GetUsage != nil:
 		job.serveUsage(request.GetUsage, finish)
 	default:
-		coordinator.findCutoff(request.GetTimestamp, isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
+		coordinator.findCutoff(request.GetTimestamp, isSystem, func(cutoff hlc.Timestamp, failure *pb.Error) {
 			if failure != nil {
 				finish(&pb.Response{Error: failure})
 				return
@@ -193,9 +188,9 @@ func (coordinator *Coordinator) endRequest(size int) {
 	coordinator.requestBytes -= size
 }
 
-func (coordinator *Coordinator) getRoutes(isDirectory bool) *routing.Cache {
-	if isDirectory {
-		return coordinator.options.DirectoryRoutes
+func (coordinator *Coordinator) getRoutes(isSystem bool) *routing.Cache {
+	if isSystem {
+		return coordinator.options.SystemRoutes
 	}
 	return coordinator.options.Routes
 }

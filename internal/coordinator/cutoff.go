@@ -39,9 +39,9 @@ type cutoffCall struct {
 
 // findCutoff returns a timestamp at or above every write that was committed in the request's spans,
 // and below every write that is sent to them afterwards. Its only failure is CUTOFF_TIMEOUT.
-func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isDirectory bool, done func(hlc.Timestamp, *pb.Error)) {
+func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isSystem bool, done func(hlc.Timestamp, *pb.Error)) {
 	coordinator.stats.CutoffCount++
-	job := &job{coordinator: coordinator, isDirectory: isDirectory}
+	job := &job{coordinator: coordinator, isSystem: isSystem}
 	call := &cutoffCall{job: job, spans: convertSpans(request.GetSpans())}
 	startTime, timeout := job.getTime(), request.GetCutoffTimeout()
 	fail := func() { done(0, pb.NewCutoffTimeoutError(timeout, call.cancelPolls())) }
@@ -78,13 +78,13 @@ func (coordinator *Coordinator) FindHighestTimestamp(span keyspan.Span, done fun
 	coordinator.findHighestTimestamp(span, false, done)
 }
 
-// FindHighestDirectoryTimestamp is FindHighestTimestamp for the directory shard.
-func (coordinator *Coordinator) FindHighestDirectoryTimestamp(done func(hlc.Timestamp, *pb.Error)) {
+// FindHighestSystemTimestamp is FindHighestTimestamp for the directory shard.
+func (coordinator *Coordinator) FindHighestSystemTimestamp(done func(hlc.Timestamp, *pb.Error)) {
 	coordinator.findHighestTimestamp(keyspan.Span{}, true, done)
 }
 
-func (coordinator *Coordinator) findHighestTimestamp(span keyspan.Span, isDirectory bool, done func(hlc.Timestamp, *pb.Error)) {
-	call := &cutoffCall{job: &job{coordinator: coordinator, isDirectory: isDirectory}, spans: spanSet{span}}
+func (coordinator *Coordinator) findHighestTimestamp(span keyspan.Span, isSystem bool, done func(hlc.Timestamp, *pb.Error)) {
+	call := &cutoffCall{job: &job{coordinator: coordinator, isSystem: isSystem}, spans: spanSet{span}}
 	timer := coordinator.options.Loop.Schedule(requestTimeout, func() {
 		done(0, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no timestamp was found within %v: %s", requestTimeout, call.cancelPolls()))
 	})

@@ -31,10 +31,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	respond func(*coordinatorpb.ShardResponse),
 ) {
 	store := coordinator.options.Store
-	handler := &shardHandler{coordinator: coordinator, request: request, shardID: identity.DirectoryShardID, respond: respond}
-	if !request.IsDirectory {
-		handler.shardID, _ = store.FindShard(request.Key)
-	}
+	handler := &shardHandler{coordinator: coordinator, request: request, respond: respond}
+	handler.shardID = store.FindShardIn(request.IsSystem, request.Key)
 	route := store.GetRoute(handler.shardID)
 	switch {
 	case route == nil:
@@ -110,7 +108,7 @@ func (handler *shardHandler) serveRequest() {
 	if len(request.Write.GetMutations()) > maxRetainedMutationCount && handler.request.Relay == nil { // A relay passes the write on.
 		sent := handler.request
 		handler.request = &coordinatorpb.ShardRequest{
-			IsDirectory: sent.IsDirectory, Key: sent.Key, End: sent.End, ShardId: sent.ShardId, Generation: sent.Generation, Term: sent.Term,
+			IsSystem: sent.IsSystem, Key: sent.Key, End: sent.End, ShardId: sent.ShardId, Generation: sent.Generation, Term: sent.Term,
 		}
 	}
 	respond := func(response *pb.Response) {
@@ -125,8 +123,8 @@ func (handler *shardHandler) serveRequest() {
 		respond = func(response *pb.Response) { options.Loop.Post(func() { respondOnLoop(response) }) }
 	}
 	switch {
-	case handler.request.IsDirectory:
-		options.Store.ServeDirectory(request, respond)
+	case handler.request.IsSystem:
+		options.Store.ServeSystem(request, respond)
 	case user != "":
 		handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
 	default:
@@ -169,7 +167,7 @@ func (handler *shardHandler) finish(response *coordinatorpb.ShardResponse) {
 		response.Routes = append(response.Routes, route)
 	}
 	if !isSameDescriptor {
-		cached := handler.coordinator.getRoutes(request.IsDirectory).List(keyspan.Span{Start: request.Key, End: request.End})
+		cached := handler.coordinator.getRoutes(request.IsSystem).List(keyspan.Span{Start: request.Key, End: request.End})
 		if excess := len(cached) - maxRouteCount; excess > 0 {
 			// A forward scan needs the first route, and a reverse scan the last.
 			cached = append(cached[:maxRouteCount/2], cached[maxRouteCount/2+excess:]...)

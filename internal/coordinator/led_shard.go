@@ -37,6 +37,11 @@ type ledShard struct {
 	queryJob *job
 }
 
+// newJob returns a job in the shard's key space.
+func (led *ledShard) newJob(timeout time.Duration) *job {
+	return &job{coordinator: led.coordinator, isSystem: led.id.IsSystem(), timeout: timeout}
+}
+
 // observeLeaderState starts or resumes the commit of each pending write.
 func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, state *shard.State) {
 	led := coordinator.ledShards[shardID]
@@ -45,9 +50,10 @@ func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, sta
 			return
 		}
 		led = &ledShard{
-			coordinator: coordinator, id: shardID, queryJob: &job{coordinator: coordinator, timeout: requestTimeout},
+			coordinator: coordinator, id: shardID,
 			commits: map[tombstone.RequestID]*commit{}, querying: map[tombstone.RequestID]bool{},
 		}
+		led.queryJob = led.newJob(requestTimeout)
 		coordinator.ledShards[shardID] = led
 	}
 	var known []*shard.PendingWrite

@@ -12,8 +12,9 @@ import (
 // need the same shard therefore abort at once, until a probe finds that it has a leader again.
 
 // markUnavailable marks the shard that holds key, until it answers a linearizable read.
-func (coordinator *Coordinator) markUnavailable(key []byte) {
-	shardID := coordinator.options.Routes.Find(key).GetShard().GetShardID()
+func (led *ledShard) markUnavailable(key []byte) {
+	coordinator := led.coordinator
+	shardID := coordinator.getRoutes(led.id.IsSystem()).Find(key).GetShard().GetShardID()
 	if shardID == 0 || coordinator.isUnavailable[shardID] {
 		return
 	}
@@ -21,17 +22,18 @@ func (coordinator *Coordinator) markUnavailable(key []byte) {
 	buildProbe := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{GetDecision: &pb.RequestId{}}
 	}
-	probeJob := &job{coordinator: coordinator}
+	probeJob := led.newJob(0)
 	probeJob.newKeyCall(key, buildProbe, func(*coordinatorpb.ShardResponse) { delete(coordinator.isUnavailable, shardID) }).start()
 }
 
 // findUnavailable returns an error if a marked shard, other than that of excluded, holds one of keys.
-func (coordinator *Coordinator) findUnavailable(keys keySet, excluded *pb.ShardDescriptor) *pb.Error {
+func (led *ledShard) findUnavailable(keys keySet, excluded *pb.ShardDescriptor) *pb.Error {
+	coordinator := led.coordinator
 	if len(coordinator.isUnavailable) == 0 {
 		return nil
 	}
 	for key, isFound := keys.findFirstKey(keyspan.Span{}); isFound; {
-		segment := coordinator.options.Routes.FindSegment(key)
+		segment := coordinator.getRoutes(led.id.IsSystem()).FindSegment(key)
 		if shardID := segment.Route.GetShard().GetShardID(); coordinator.isUnavailable[shardID] && shardID != excluded.GetShardID() {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d did not answer an earlier prepare", shardID)
 		}

@@ -34,8 +34,8 @@ func TestReceiptReachesTheDirectoryThroughLeaderFailures(t *testing.T) {
 }
 
 func (cluster *testCluster) listReceipts(t *testing.T, entry *testNode) *pb.ListPurgesResponse {
-	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
-		entry.process.Post(func() { entry.Coordinator.ServeDirectory(request, func(result *pb.Response) { response = result }) })
+	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
+		entry.process.Post(func() { entry.Coordinator.ServeSystem(request, func(result *pb.Response) { response = result }) })
 		cluster.waitUntil(func() bool { return response != nil })
 		require.Nil(t, response.Error)
 		return response, nil

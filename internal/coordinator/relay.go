@@ -17,19 +17,16 @@ import (
 func (coordinator *Coordinator) GetRouter() *routing.Router { return coordinator.router }
 
 // FindRoute answers a probe. It prefers the local replica's route, because the cache keeps a leader that the replica has lost.
-func (coordinator *Coordinator) FindRoute(key []byte, isDirectory bool) *pb.Route {
-	shardID := identity.DirectoryShardID
-	if !isDirectory {
-		shardID, _ = coordinator.options.Store.FindShard(key)
-	}
-	return cmp.Or(coordinator.options.Store.GetRoute(shardID), coordinator.getRoutes(isDirectory).Find(key))
+func (coordinator *Coordinator) FindRoute(key []byte, isSystem bool) *pb.Route {
+	shardID := coordinator.options.Store.FindShardIn(isSystem, key)
+	return cmp.Or(coordinator.options.Store.GetRoute(shardID), coordinator.getRoutes(isSystem).Find(key))
 }
 
 func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
-	isDirectory := probe.Segment.Route.Shard.GetShardID() == identity.DirectoryShardID
-	request := &coordinatorpb.Probe{Key: probe.Segment.Span.Start, IsDirectory: isDirectory}
+	isSystem := probe.Segment.Route.Shard.GetShardID().IsSystem()
+	request := &coordinatorpb.Probe{Key: probe.Segment.Span.Start, IsSystem: isSystem}
 	probeMethod.Call(coordinator.options.Endpoint, probe.Node, request, routing.MaxBackoff, func(response *coordinatorpb.Probe, err error) {
-		coordinator.getRoutes(isDirectory).Update(response.GetRoute())
+		coordinator.getRoutes(isSystem).Update(response.GetRoute())
 		done(response.GetRoute(), err == nil)
 	})
 }
@@ -50,7 +47,7 @@ func (coordinator *Coordinator) selectVoterPath(message *coordinatorpb.VoterRequ
 		return voter
 	}
 	first := message.Requests[0]
-	replicas := coordinator.getRoutes(first.IsDirectory).Find(first.Key).GetShard().GetReplicas()
+	replicas := coordinator.getRoutes(first.IsSystem).Find(first.Key).GetShard().GetReplicas()
 	order := coordinator.options.Random.Perm(len(replicas))
 	for _, isReachable := range []func(identity.NodeID) bool{coordinator.router.IsReachable, coordinator.router.MayBeReachable} {
 		for _, index := range order {

@@ -66,7 +66,7 @@ func (job *job) requestReport(node identity.NodeID, route *pb.Route, key []byte,
 	if index < 0 {
 		index, batch.message.Requests = len(batch.message.Requests), append(batch.message.Requests, &coordinatorpb.ShardRequest{
 			Key: key, End: descriptor.End, GetVoterReport: true,
-			IsDirectory: job.isDirectory, ShardId: descriptor.Id, Generation: descriptor.Generation, Term: route.Term,
+			IsSystem: job.isSystem, ShardId: descriptor.Id, Generation: descriptor.Generation, Term: route.Term,
 		})
 	}
 	batch.waiters = append(batch.waiters, voterWaiter{index, done})
@@ -88,7 +88,7 @@ func (coordinator *Coordinator) sendVoterBatch(node identity.NodeID, batch *vote
 		responses := reply.GetResponses()
 		for _, response := range responses {
 			for _, route := range response.Routes {
-				coordinator.getRoutes(route.GetShard().GetShardID() == identity.DirectoryShardID).Update(route)
+				coordinator.getRoutes(route.GetShard().GetShardID().IsSystem()).Update(route)
 			}
 		}
 		for _, waiter := range batch.waiters {

@@ -21,7 +21,7 @@ func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 		job.sendWrite(write, write.Cutoff, 0, respond)
 		return
 	}
-	job.coordinator.findCutoff(write.NewCutoffRequest().GetTimestamp, job.isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
+	job.coordinator.findCutoff(write.NewCutoffRequest().GetTimestamp, job.isSystem, func(cutoff hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			respond(&pb.Response{Error: failure})
 			return

@@ -59,7 +59,7 @@ func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
 // callService sends an idempotent request to the service. The response is never nil.
 func (directory *Directory) callService(request *directorypb.ServiceRequest, timeout time.Duration, done func(*directorypb.ServiceResponse)) {
 	call, router, endpoint := directory.newLeaderCall(timeout), directory.options.Router, directory.options.Endpoint
-	findSegment := func() routing.Segment { return directory.options.DirectoryRoutes.FindSegment(nil) }
+	findSegment := func() routing.Segment { return directory.options.SystemRoutes.FindSegment(nil) }
 	var makeAttempt func()
 	handleFailure := func(failure *pb.Error) {
 		directory.search.retry.RecordFailure(failure)
@@ -104,7 +104,7 @@ type serviceSearch struct {
 }
 
 func (directory *Directory) getServiceLeader() identity.NodeID {
-	return identity.NodeID(directory.options.DirectoryRoutes.Find(nil).GetLeaderNodeId())
+	return identity.NodeID(directory.options.SystemRoutes.Find(nil).GetLeaderNodeId())
 }
 
 func (directory *Directory) selectServiceNode() (node identity.NodeID, isRelay bool) {
@@ -117,7 +117,7 @@ func (directory *Directory) selectServiceNode() (node identity.NodeID, isRelay b
 			return nodes[options.Random.IntN(len(nodes))], false
 		}
 	}
-	node, relayedLeader := options.Router.SelectPath(&search.retry, options.DirectoryRoutes.Find(nil), options.NodeID)
+	node, relayedLeader := options.Router.SelectPath(&search.retry, options.SystemRoutes.Find(nil), options.NodeID)
 	return cmp.Or(node, options.NodeID), relayedLeader != 0
 }
 

@@ -266,7 +266,7 @@ func (cluster *testCluster) preSplit(shardCount int) time.Duration {
 // listDescriptors returns the directory shard and the data shards, as the last live node knows them.
 func (cluster *testCluster) listDescriptors() (descriptors []*pb.ShardDescriptor) {
 	via := cluster.getLiveNode()
-	for _, route := range slices.Concat(via.DirectoryRoutes.List(keyspan.Span{}), via.Routes.List(keyspan.Span{})) {
+	for _, route := range slices.Concat(via.SystemRoutes.List(keyspan.Span{}), via.Routes.List(keyspan.Span{})) {
 		descriptors = append(descriptors, route.Shard)
 	}
 	return descriptors

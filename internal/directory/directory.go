@@ -56,10 +56,10 @@ type Options struct {
 	Liveness  *liveness.Monitor
 	Router    *routing.Router
 	Store     *store.Store
-	// Routes receives the routes of the data shards, and DirectoryRoutes that of the directory shard.
-	Routes, DirectoryRoutes *routing.Cache
-	Random                  *rand.Rand
-	Logger                  *slog.Logger
+	// Routes receives the routes of the data shards, and SystemRoutes those of the system shards.
+	Routes, SystemRoutes *routing.Cache
+	Random               *rand.Rand
+	Logger               *slog.Logger
 	// OnFailure stops a node that must not run in this cluster.
 	OnFailure func(error)
 }
@@ -185,7 +185,7 @@ func (directory *Directory) ObserveSeed(seed *Seed) {
 
 // GetSeed returns where this node believes the directory shard to be.
 func (directory *Directory) GetSeed() *Seed {
-	seed := &Seed{Route: directory.options.DirectoryRoutes.Find(nil)}
+	seed := &Seed{Route: directory.options.SystemRoutes.Find(nil)}
 	for _, replica := range seed.Route.GetShard().GetReplicas() {
 		if address := directory.GetAddress(replica.GetNode()); address != "" {
 			seed.Addresses = append(seed.Addresses, &pb.NodeAddress{NodeId: uint32(replica.GetNode()), Address: address})
@@ -320,8 +320,8 @@ func (directory *Directory) publishRoute(route *pb.Route) {
 }
 
 func (directory *Directory) getRoutingCache(shardID identity.ShardID) *routing.Cache {
-	if shardID == identity.DirectoryShardID {
-		return directory.options.DirectoryRoutes
+	if shardID.IsSystem() {
+		return directory.options.SystemRoutes
 	}
 	return directory.options.Routes
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // summaryTimeout bounds the calls that have a fallback.
@@ -126,7 +127,7 @@ func (directory *Directory) CountReplicas() map[identity.NodeID]int {
 	return directory.catalog.CountReplicas()
 }
 
-// ListShards describes the directory shard, then the data shards in key order. Sizes and rates
+// ListShards describes the system shards, then the data shards in key order. Sizes and rates
 // are zero while the directory is unavailable.
 func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
 	directory.callService(&directorypb.ServiceRequest{ListUsages: true}, summaryTimeout, func(response *directorypb.ServiceResponse) {
@@ -136,7 +137,7 @@ func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
 		}
 		options := &directory.options
 		var statuses []*pb.ShardInfo
-		for _, route := range slices.Concat(options.DirectoryRoutes.List(keyspan.Span{}), options.Routes.List(keyspan.Span{})) {
+		for _, route := range slices.Concat(options.SystemRoutes.List(keyspan.Span{}), options.Routes.List(keyspan.Span{})) {
 			usage := usages[route.Shard.Id]
 			statuses = append(statuses, &pb.ShardInfo{Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate())})
 		}
@@ -151,8 +152,17 @@ func (directory *Directory) SplitShard(key []byte, done func(*pb.Error)) {
 
 // SplitShardForUser is SplitShard for a leader that first passes rolesCheck.
 func (directory *Directory) SplitShardForUser(key []byte, rolesCheck *Change, done func(*pb.Error)) {
+	directory.splitAtKey(directory.options.Routes, key, rolesCheck, done)
+}
+
+// SplitSystemShard makes key, which is at least identity.DirectoryEndKey, the first key of a system shard.
+func (directory *Directory) SplitSystemShard(key []byte, done func(*pb.Error)) {
+	directory.splitAtKey(directory.options.SystemRoutes, key, nil, done)
+}
+
+func (directory *Directory) splitAtKey(routes *routing.Cache, key []byte, rolesCheck *Change, done func(*pb.Error)) {
 	directory.orderLeader(func() (*pb.Route, *directorypb.ShardOrder) {
-		route := directory.options.Routes.Find(key)
+		route := routes.Find(key)
 		if route != nil && bytes.Equal(route.Shard.Start, key) {
 			return route, nil
 		}

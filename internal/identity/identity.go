@@ -16,6 +16,9 @@ type ShardID uint64
 // DirectoryShardID is the shard that stores the cluster's nodes, descriptors and settings. It is the first system shard.
 const DirectoryShardID ShardID = 1
 
+// DirectoryEndKey is the lowest system key that can leave the directory shard. The directory's records lie below it.
+const DirectoryEndKey = "purge"
+
 // systemShardOffset is added to the serial number of each system shard but the directory.
 const systemShardOffset ShardID = 1_000_000_000_000
 

@@ -81,9 +81,9 @@ type Node struct {
 	Access      *access.Gate
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
-	// Routes has the data shards, and DirectoryRoutes the directory shard.
-	Routes, DirectoryRoutes *routing.Cache
-	recovery                recovery.NodeState
+	// Routes has the data shards, and SystemRoutes the system shards.
+	Routes, SystemRoutes *routing.Cache
+	recovery             recovery.NodeState
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -93,7 +93,7 @@ func Start(config Config) (*Node, error) {
 	}
 	nodeID := config.Identity.NodeID
 	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
-	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
+	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), SystemRoutes: routing.NewCache()}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
@@ -113,13 +113,13 @@ func Start(config Config) (*Node, error) {
 	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
-		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
+		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
 		Founding: config.Founding, Seed: config.Seed, Recoveries: config.Recovery.History, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
-		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
+		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		Router: node.Coordinator.GetRouter(), Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
 		Retention: &directorypb.RetentionFlags{
 			HistoryNanoseconds: int64(config.History), ErasureDeadlineNanoseconds: int64(config.ErasureDeadline),
@@ -158,7 +158,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
-		Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes, OnFailure: config.OnFailure,
+		Routes: node.Routes, SystemRoutes: node.SystemRoutes, OnFailure: config.OnFailure,
 		HasPeers: func() (bool, error) {
 			return directory.HasPeers(config.FS, config.DataDirectory, config.Identity.NodeID, config.Seed)
 		},

@@ -43,13 +43,13 @@ func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
 		if purge.CommitTimestamp > plan.StartTimestamp {
 			continue
 		}
-		index := slices.IndexFunc(plan.Shards[1:], func(shard *recoverypb.ShardPlan) bool {
+		index := slices.IndexFunc(plan.ListDataShards(), func(shard *recoverypb.ShardPlan) bool {
 			mayLackPurge := purge.CommitTimestamp > shard.KeptThrough && !slices.Contains(shard.KeptPurges, idSuffix) ||
 				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(shard.Shard.Lineage, purge, idSuffix)
 			return mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan())
 		})
 		if index >= 0 {
-			return plan.Shards[index+1].Shard
+			return plan.ListDataShards()[index].Shard
 		}
 	}
 	return nil

@@ -180,7 +180,7 @@ func (cluster *modelCluster) checkWrites(plan *Plan, entries map[uint64]*modelEn
 		for _, write := range listOwnWrites(entry) {
 			purge := &pb.Purge{Id: "-" + formatWrite(write), CommitTimestamp: write.timestamp, Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey([]byte{write.key}))}}
 			// No member can have the receipt of a later purge.
-			mayHaveReceipt := !isDirectory(entry.descriptor) && write.timestamp <= plan.StartTimestamp
+			mayHaveReceipt := !isSystem(entry.descriptor) && write.timestamp <= plan.StartTimestamp
 			switch isGivenUp := (History{plan}).FindGivingUp(purge) != nil; {
 			case !isKept[write] && isWithinFaultModel:
 				return fmt.Errorf("write %v is lost", write)

@@ -57,7 +57,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	}
 	for _, log := range logs {
 		plan.StartTimestamp = max(plan.StartTimestamp, log.Contents.GetHighestTimestamp()+1)
-		plan.NextShardId = max(plan.NextShardId, log.ShardId+1)
+		plan.NextShardId = max(plan.NextShardId, identity.ShardID(log.ShardId).GetSerialNumber()+1)
 		if log.Shard != nil {
 			known = append(known, log.Shard)
 		}
@@ -76,8 +76,8 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	}
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
-	for _, plansDirectory := range []bool{true, false} {
-		if err := planKeySpace(plan, plansDirectory, sources, known); err != nil {
+	for _, plansSystem := range []bool{true, false} {
+		if err := planKeySpace(plan, plansSystem, sources, known); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +85,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 }
 
 func reserveIDs(plan *Plan, descriptor *pb.ShardDescriptor) {
-	plan.NextShardId = max(plan.NextShardId, descriptor.Id+1)
+	plan.NextShardId = max(plan.NextShardId, descriptor.GetShardID().GetSerialNumber()+1)
 	for _, member := range descriptor.Replicas {
 		plan.NextNodeId = max(plan.NextNodeId, uint32(member.GetNode())+1)
 	}
@@ -112,11 +112,11 @@ func recordKeptPurges(sources []*source) {
 	}
 }
 
-// planKeySpace appends the directory or the data shards to plan. Each key goes to the newest source that has it.
-func planKeySpace(plan *Plan, plansDirectory bool, sources []*source, known []*pb.ShardDescriptor) error {
+// planKeySpace appends the system shards or the data shards to plan. Each key goes to the newest source that has it.
+func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.ShardDescriptor) error {
 	newest := routing.NewCache()
 	for _, descriptor := range known {
-		if isDirectory(descriptor) == plansDirectory {
+		if isSystem(descriptor) == plansSystem {
 			newest.Update(&pb.Route{Shard: descriptor})
 		}
 	}
@@ -126,7 +126,7 @@ func planKeySpace(plan *Plan, plansDirectory bool, sources []*source, known []*p
 			return err
 		}
 	}
-	sources = slices.DeleteFunc(slices.Clone(sources), func(source *source) bool { return isDirectory(source.plan.Shard) != plansDirectory })
+	sources = slices.DeleteFunc(slices.Clone(sources), func(source *source) bool { return isSystem(source.plan.Shard) != plansSystem })
 	slices.SortStableFunc(sources, func(left, right *source) int { return cmp.Compare(right.generation, left.generation) })
 	var shards []*recoverypb.ShardPlan
 	gaps := []keyspan.Span{{}}
@@ -179,7 +179,8 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 	shards, split := []*recoverypb.ShardPlan{parent}, &shardpb.Split{Generation: parent.Shard.Generation, IsPlanned: true}
 	for index, span := range spans {
 		if index > 0 {
-			split.Keys, split.ShardIds = append(split.Keys, span.Start), append(split.ShardIds, plan.NextShardId)
+			childID := parent.Shard.GetShardID().MakeChildID(plan.NextShardId)
+			split.Keys, split.ShardIds = append(split.Keys, span.Start), append(split.ShardIds, uint64(childID))
 			plan.NextShardId++
 		}
 		if !bytes.Equal(span.End, parent.Shard.End) {
@@ -224,14 +225,20 @@ func ValidateRequest(request *Request) error {
 		return nil
 	case plan.PredecessorId != request.ClusterId || plan.SuccessorId == 0 || plan.SuccessorId == plan.PredecessorId:
 		return fmt.Errorf("the plan leads from cluster %d to %d, expected a new successor of %d", plan.PredecessorId, plan.SuccessorId, request.ClusterId)
-	case len(plan.Shards) < 2 || !isDirectory(plan.Shards[0].Shard):
+	case len(plan.ListDataShards()) == 0 || plan.Shards[0].Shard.GetShardID() != identity.DirectoryShardID:
 		return fmt.Errorf("the plan has %d shards, expected the directory and then at least one data shard", len(plan.Shards))
 	}
+	return cmp.Or(checkCoverage("system", plan.ListSystemShards()), checkCoverage("data", plan.ListDataShards()))
+}
+
+// checkCoverage returns an error unless shards are of one key space, and cover its keys in order.
+func checkCoverage(keySpace string, shards []*recoverypb.ShardPlan) error {
 	var start []byte
-	for index, planned := range plan.Shards[1:] {
+	for index, planned := range shards {
 		span := planned.Shard.GetKeySpan()
-		if planned.Shard == nil || span.IsEmpty() || !bytes.Equal(span.Start, start) || span.IsUnbounded() != (index == len(plan.Shards)-2) {
-			return fmt.Errorf("data shard %d of the plan has the span %s, expected one that continues at %q", index, span, start)
+		isContiguous := !span.IsEmpty() && bytes.Equal(span.Start, start) && span.IsUnbounded() == (index == len(shards)-1)
+		if planned.Shard == nil || !isContiguous || isSystem(planned.Shard) != isSystem(shards[0].Shard) {
+			return fmt.Errorf("%s shard %d of the plan has the span %s, expected one that continues at %q", keySpace, index, span, start)
 		}
 		start = span.End
 	}

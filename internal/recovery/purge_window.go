@@ -14,7 +14,7 @@ type PurgeWindow struct {
 func (history History) ListPurgeWindows() (windows []PurgeWindow) {
 	for _, plan := range history {
 		common := PurgeWindow{After: plan.StartTimestamp, Through: plan.StartTimestamp}
-		for _, shard := range plan.Shards[1:] {
+		for _, shard := range plan.ListDataShards() {
 			common.After = min(common.After, shard.KeptThrough)
 			if len(shard.UnresolvedPurges) > 0 || len(shard.Shard.Lineage) > 0 {
 				windows = append(windows, PurgeWindow{Span: shard.Shard.GetKeySpan(), Through: shard.KeptThrough})

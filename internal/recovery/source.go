@@ -221,11 +221,9 @@ func (selector *sourceSelector) findExtension(usable *Log) *Log {
 	return selectNewestLog(extensions)
 }
 
-func isDirectory(descriptor *pb.ShardDescriptor) bool {
-	return descriptor.GetShardID() == identity.DirectoryShardID
-}
+func isSystem(descriptor *pb.ShardDescriptor) bool { return descriptor.GetShardID().IsSystem() }
 
-// isOverlapping reports whether two shards have a key in common. The directory has a key space of its own.
+// isOverlapping reports whether two shards have a key in common. The system shards have a key space of their own.
 func isOverlapping(left, right *pb.ShardDescriptor) bool {
-	return isDirectory(left) == isDirectory(right) && left.GetKeySpan().Overlaps(right.GetKeySpan())
+	return isSystem(left) == isSystem(right) && left.GetKeySpan().Overlaps(right.GetKeySpan())
 }

@@ -30,7 +30,7 @@ func (history History) IsPurgeUndone(purgeID string) bool {
 // MayOmitUndo reports whether purge may be undone although no plan lists it, because one of its shards had evicted IDs.
 func (history History) MayOmitUndo(purge *pb.Purge) bool {
 	return slices.ContainsFunc(history, func(plan *Plan) bool {
-		return purge.CommitTimestamp <= plan.StartTimestamp && slices.ContainsFunc(plan.Shards[1:], func(planned *recoverypb.ShardPlan) bool {
+		return purge.CommitTimestamp <= plan.StartTimestamp && slices.ContainsFunc(plan.ListDataShards(), func(planned *recoverypb.ShardPlan) bool {
 			return purge.CommitTimestamp <= planned.UndoneEvictionBound && purge.OverlapsSpan(planned.Shard.GetKeySpan())
 		})
 	})

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -81,7 +80,7 @@ func (proposer *proposer) answerRetry(id tombstone.RequestID, request *pb.WriteR
 	switch {
 	case result.IsPending:
 		replica.host.Listener.OnPendingWrite(replica, answered, respond)
-	case result.LacksValueHash && replica.shardID != identity.DirectoryShardID:
+	case result.LacksValueHash && !replica.shardID.IsSystem():
 		replica.host.Listener.OnUnverifiedRetry(answered, result.Write, respond)
 	case isFound:
 		respond(&pb.Response{Write: result.Write, Error: result.Error})
@@ -95,8 +94,8 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
 	}
-	// The directory must stay writable to repair an overloaded or full node, for as long as its log has space.
-	if replica.shardID == identity.DirectoryShardID {
+	// Repairs and purges need the system shards on an overloaded or full node too, for as long as its log has space.
+	if replica.shardID.IsSystem() {
 		return replica.leadership.checkLogBudget(request.SizeVT())
 	}
 	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {

@@ -58,7 +58,7 @@ func TestOverloadAfterAClaimKeepsTheCutoff(t *testing.T) {
 		require.Nil(t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
 		isBlocked := true
 		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
-			return isBlocked && !request.IsDirectory && request.Request.GetGet() != nil
+			return isBlocked && !request.IsSystem && request.Request.GetGet() != nil
 		})
 		gateway.process.Post(func() {
 			for index := range forwardingLimit {

@@ -57,7 +57,7 @@ func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client 
 func (client *client) followSuccessor() {
 	if plan := client.cluster.successor.plan; plan != client.plan && plan != nil {
 		client.plan, client.routes = plan, routing.NewCache()
-		for _, planned := range plan.Shards[1:] {
+		for _, planned := range plan.ListDataShards() {
 			client.routes.Update(&pb.Route{Shard: planned.Shard})
 		}
 	}

@@ -108,9 +108,9 @@ func (cluster *cluster) checkCopyCounts() {
 	}
 }
 
-// sharesKeysWith reports whether both shards are in one key space. The directory has its own.
+// sharesKeysWith reports whether both shards are in one key space.
 func (model *shardModel) sharesKeysWith(other *shardModel) bool {
-	return (model.id == identity.DirectoryShardID) == (other.id == identity.DirectoryShardID)
+	return model.id.IsSystem() == other.id.IsSystem()
 }
 
 // listHolders returns the nodes that durably hold the writes to key in the log of writer, through

@@ -44,8 +44,8 @@ func (scenario *scenario) getErasureTime(erasedPurge *pb.Purge) hlc.Timestamp {
 	gateway := scenario.machines[0]
 	progress, failure := scenario.getErasureProgress(gateway)
 	require.Nil(scenario.t, failure)
-	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
-		return scenario.serveDirectoryRequest(gateway, request)
+	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+		return scenario.serveSystemRequest(gateway, request)
 	}}
 	erased, err := catalog.RecordErasureTime(scenario.t.Context(), erasedPurge, progress)
 	require.NoError(scenario.t, err)

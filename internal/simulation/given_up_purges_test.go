@@ -53,8 +53,8 @@ func (scenario *scenario) servePurge(gateway *machine, write *pb.WriteRequest) *
 
 func (scenario *scenario) getPurgeState(gateway *machine, purgeID string) pb.PurgeState {
 	scenario.runFor(time.Second)
-	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
-		return scenario.serveDirectoryRequest(gateway, request)
+	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+		return scenario.serveSystemRequest(gateway, request)
 	}}
 	receipt, err := catalog.FindByID(scenario.t.Context(), purgeID)
 	require.NoError(scenario.t, err)
@@ -172,7 +172,7 @@ func TestExpiryOfAGivenUpReceiptKeepsTheNameOfItsRerun(t *testing.T) {
 			encoded, err := givenUp.MarshalVT()
 			require.NoError(t, err)
 			givenUpKey = "purge/receipt/" + givenUp.GetPurgeID() + "/0000"
-			_, err = scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(givenUpKey), Value: encoded}}}})
+			_, err = scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(givenUpKey), Value: encoded}}}})
 			require.NoError(t, err)
 			scenario.servePurge(gateway, scenario.makePurge("job", 1))
 		})
@@ -191,7 +191,7 @@ func TestRerunRepeatsAGivenUpPurgeWhoseReceiptIsLost(t *testing.T) {
 		giveUp(func() { first = scenario.servePurge(gateway, scenario.makePurge("job", keyIndexes...)) })
 		for _, key := range []string{"purge/receipt/" + first.PurgeId + "/0000", "purge/name/job"} { // As a recovery of the directory can.
 			require.NotNil(t, scenario.getDirectoryRow(gateway, key))
-			_, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Delete: true}}}})
+			_, err := scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Delete: true}}}})
 			require.NoError(t, err)
 		}
 		scenario.servePut(gateway, keptIndex)

@@ -9,7 +9,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/purge/hold"
@@ -143,7 +142,7 @@ func (cluster *cluster) checkHolds() {
 		}
 		for _, machine := range cluster.listRunning() {
 			for _, info := range machine.node.Store.ListReplicas() {
-				if info.Descriptor.GetShardID() == identity.DirectoryShardID || !info.Descriptor.GetKeySpan().Overlaps(call.hold.Span.GetKeySpan()) {
+				if info.Descriptor.GetShardID().IsSystem() || !info.Descriptor.GetKeySpan().Overlaps(call.hold.Span.GetKeySpan()) {
 					continue
 				}
 				cluster.counts["checked: held replicas"]++

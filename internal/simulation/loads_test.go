@@ -155,7 +155,7 @@ func TestLoadOfChunks(t *testing.T) {
 			encoded, err := receipt.MarshalVT()
 			require.NoError(scenario.t, err)
 			rows := []*pb.Mutation{{Key: []byte("purge/receipt/" + receipt.GetPurgeID() + "/0000"), Value: encoded}}
-			_, err = scenario.serveDirectoryRequest(scenario.machines[0], &pb.Request{Write: &pb.WriteRequest{Mutations: rows}})
+			_, err = scenario.serveSystemRequest(scenario.machines[0], &pb.Request{Write: &pb.WriteRequest{Mutations: rows}})
 			require.NoError(scenario.t, err)
 			actual, _ := scenario.startOnLeader(chunk, func(options *load.Options) { options.HasPredecessor = true })()
 			require.Equal(scenario.t, resultPurged, actual)

@@ -172,7 +172,7 @@ func TestNamedBatchAppliesOnceAfterItsRequestHasExpired(t *testing.T) {
 				first.Id.Timestamp -= uint64(shard.RequestLifetime - time.Second)
 				if isCommitted {
 					scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
-						return request.IsDirectory && len(request.Request.GetWrite().GetMutations()) > 1
+						return request.IsSystem && len(request.Request.GetWrite().GetMutations()) > 1
 					})
 					require.Nil(t, scenario.serveWrite(gateway, first).Error)
 					require.Nil(t, scenario.serveWrite(gateway, scenario.makePurge("", 2)).Error)
@@ -245,7 +245,7 @@ func TestRefusedRunStoresNoClaim(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		scenario.limitPurgesToOneShard(gateway)
 		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
-			return request.IsDirectory && request.Request.GetWrite() != nil
+			return request.IsSystem && request.Request.GetWrite() != nil
 		})
 		future := scenario.makePurge("job", 1)
 		future.Cutoff, future.Purge.AllowLarge = future.Id.Timestamp+uint64(time.Hour), true

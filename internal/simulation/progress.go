@@ -52,7 +52,7 @@ func (cluster *cluster) requireDirectoryWrite(done func()) {
 		var sendWrite func()
 		sendWrite = func() {
 			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("unused"), Delete: true}}}
-			coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+			coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 				switch {
 				case isCommitted:
 				case response.Error != nil:

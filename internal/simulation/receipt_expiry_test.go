@@ -13,7 +13,7 @@ import (
 )
 
 func (scenario *scenario) getDirectoryRow(gateway *machine, key string) *pb.Row {
-	response, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
+	response, err := scenario.serveSystemRequest(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
 	require.NoError(scenario.t, err)
 	return response.Get.Row
 }
@@ -65,7 +65,7 @@ func TestHoldKeepsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 		span, err := receipt.Spans[0].MarshalVT()
 		require.NoError(t, err)
 		part := receipt.GetPurgeID() + "/0000"
-		stored, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
+		stored, err := scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
 			{Key: []byte("purge/receipt/" + part), Value: encoded},
 			{Key: []byte("purge/early/" + part), Value: span},
 			{Key: []byte("purge/name/job"), Value: []byte(receipt.GetPurgeID())},
@@ -100,7 +100,7 @@ func TestHoldKeepsAReceiptOfFormatVersion1ThatIsFarAhead(t *testing.T) {
 				}
 				encoded, err := receipt.MarshalVT()
 				require.NoError(t, err)
-				_, err = scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
+				_, err = scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
 					{Key: []byte("purge/receipt/" + receipt.GetPurgeID() + "/0000"), Value: encoded},
 					{Key: []byte("purge/name/job"), Value: []byte(receipt.GetPurgeID())},
 				}}})
@@ -121,7 +121,7 @@ func TestHoldKeepsAReceiptOfFormatVersion1ThatIsFarAhead(t *testing.T) {
 func TestHoldKeepsAClaimThatIsOlderThanItsReceipt(t *testing.T) {
 	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
 		putRow := func(key string, value []byte) {
-			_, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Value: value}}}})
+			_, err := scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Value: value}}}})
 			require.NoError(t, err)
 		}
 		putRow("purge/claim/job", []byte("claim"))

@@ -14,10 +14,10 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
-func (scenario *scenario) serveDirectoryRequest(gateway *machine, request *pb.Request) (response *pb.Response, _ error) {
+func (scenario *scenario) serveSystemRequest(gateway *machine, request *pb.Request) (response *pb.Response, _ error) {
 	if failure := scenario.waitForCall(func(done func(*pb.Error)) {
 		gateway.process.Post(func() {
-			gateway.node.Coordinator.ServeDirectory(request, func(result *pb.Response) { response = result; done(result.Error) })
+			gateway.node.Coordinator.ServeSystem(request, func(result *pb.Response) { response = result; done(result.Error) })
 		})
 	}); failure != nil {
 		return nil, failure
@@ -27,10 +27,10 @@ func (scenario *scenario) serveDirectoryRequest(gateway *machine, request *pb.Re
 
 func (scenario *scenario) listReceiptNames(gateway *machine, request *pb.ListPurgesRequest) (names []string, expiredThrough uint64) {
 	var mutex sync.Mutex
-	catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return scenario.serveDirectoryRequest(gateway, request)
+		return scenario.serveSystemRequest(gateway, request)
 	}}
 	page, err := catalog.List(scenario.t.Context(), request)
 	require.NoError(scenario.t, err)
@@ -94,7 +94,7 @@ func TestSearchFindsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 		result := scenario.serveWrite(gateway, write).Write
 		scenario.runFor(time.Second)
 		get := &pb.GetRequest{Key: []byte("purge/receipt/" + result.PurgeId + "/0000")}
-		stored, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Get: get})
+		stored, err := scenario.serveSystemRequest(gateway, &pb.Request{Get: get})
 		require.NoError(t, err)
 		if stored.Get.Row.Timestamp < result.CommitTimestamp {
 			aheadCount++

@@ -221,7 +221,7 @@ func (cluster *cluster) compareDigests(timestamp hlc.Timestamp, done func(*pb.Er
 	}
 	for _, replicas := range cluster.listShards() {
 		id, span, timestamp := replicas.descriptor.GetShardID(), replicas.descriptor.GetKeySpan(), timestamp
-		if id == identity.DirectoryShardID { // No hold applies to it.
+		if id.IsSystem() { // No hold applies to it.
 			timestamp = hlc.FromTime(cluster.world.GetWallTime())
 			for _, info := range replicas.infos { // Wrong clocks may have moved it ahead.
 				timestamp = max(timestamp, info.GCThreshold)

@@ -22,10 +22,10 @@ func TestGivenUpPurgeCountsUntilItsRepetitionIsErased(t *testing.T) {
 			scenario.servePurge(gateway, scenario.makePurge("elsewhere", keptIndex))
 		})
 		var worldMutex sync.Mutex // A search by span reads concurrently.
-		catalog := receipt.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+		catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 			worldMutex.Lock()
 			defer worldMutex.Unlock()
-			return scenario.serveDirectoryRequest(gateway, request)
+			return scenario.serveSystemRequest(gateway, request)
 		}}
 		getProgress := func() *receipt.Progress {
 			progress, failure := scenario.getErasureProgress(gateway)

@@ -48,7 +48,7 @@ func TestFormerDirectoryLeaderExpiresNoNameByAnOldRetention(t *testing.T) {
 					scenario.setReceiptRetention(gateway, 1)
 					isSent := false
 					scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
-						isExpiration := request.IsDirectory && len(request.Request.GetWrite().GetRangeDeletes()) > 0
+						isExpiration := request.IsSystem && len(request.Request.GetWrite().GetRangeDeletes()) > 0
 						isSent = isSent || isExpiration
 						return isExpiration
 					})

@@ -27,7 +27,7 @@ func newStore(options Options) *Store {
 	store.Repair = &repair.Manager{Options: repair.Options{
 		NodeID: options.NodeID, DataDirectory: options.DataDirectory, FS: options.FS, Loop: options.Loop, Executor: options.Executor,
 		Clock: options.Clock, Endpoint: options.Endpoint, Liveness: options.Liveness, Logger: options.Logger,
-		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, HasPeers: options.HasPeers, OnFailure: store.fail,
+		Routes: options.Routes, SystemRoutes: options.SystemRoutes, HasPeers: options.HasPeers, OnFailure: store.fail,
 		Replicas: replicaSet{store}, Disk: disk, GetHistory: store.Erasure.GetHistory,
 		OnStartLoss: func() { store.stats.CorruptReplicas++ },
 	}}
@@ -67,12 +67,12 @@ func (store *Store) attachStorage() {
 	}
 	store.Timestamps = &timestamplimit.Limiter{Options: timestamplimit.Options{
 		NodeID: options.NodeID, Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Host: store.host,
-		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes,
+		Routes: options.Routes, SystemRoutes: options.SystemRoutes,
 		AppendReplicas: store.AppendReplicas, Voters: store.Voters,
 	}}
 	store.Verifier = &verification.Verifier{Options: verification.Options{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Endpoint: options.Endpoint, Liveness: options.Liveness,
-		Routes: options.Routes, DirectoryRoutes: options.DirectoryRoutes, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
+		Routes: options.Routes, SystemRoutes: options.SystemRoutes, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
 	}}
 	store.Snapshots = snapshot.NewReceiver(snapshot.ReceiverOptions{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Transport: options.Transport, Liveness: options.Liveness,

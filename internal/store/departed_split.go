@@ -21,7 +21,7 @@ func (store *Store) removeDepartedShard(local *localShard, latest *pb.ShardDescr
 		return
 	}
 	for _, split := range splits {
-		switch shard.DecideSplit(split.Split, store.options.Routes.Find(split.Keys[0]).GetShard(), latest) {
+		switch shard.DecideSplit(split.Split, store.getRoutes(local.id.IsSystem()).Find(split.Keys[0]).GetShard(), latest) {
 		case shard.SplitCommitted:
 			local.replica.CommitSplit(split)
 			return

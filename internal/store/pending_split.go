@@ -23,16 +23,17 @@ func (store *Store) finishPendingSplit(local *localShard) {
 			store.finishPendingSplit(local)
 		})
 	}
-	if command := parent.GetState().MakeFinishSplit(parent.GetID(), store.getChildStatus); command != nil {
+	getChildStatus := func(key []byte) shard.ChildStatus { return store.getChildStatus(local.id.IsSystem(), key) }
+	if command := parent.GetState().MakeFinishSplit(parent.GetID(), getChildStatus); command != nil {
 		parent.Propose(command, func(shard.Result) { scheduleRetry() })
 	} else {
 		scheduleRetry()
 	}
 }
 
-func (store *Store) getChildStatus(key []byte) shard.ChildStatus {
-	if local := store.findShard(key); local.isRunning() {
+func (store *Store) getChildStatus(isSystem bool, key []byte) shard.ChildStatus {
+	if local := store.getShardList(isSystem).findShard(key); local.isRunning() {
 		return shard.ChildStatus{Descriptor: local.replica.GetState().Descriptor, CommitIndex: local.replica.GetCommitIndex()}
 	}
-	return shard.ChildStatus{Descriptor: store.options.Routes.Find(key).GetShard()}
+	return shard.ChildStatus{Descriptor: store.getRoutes(isSystem).Find(key).GetShard()}
 }

@@ -22,9 +22,9 @@ func (store *Store) Serve(request *pb.Request, respond Responder) {
 // ServeGuarded is Serve for a request that guard may refuse.
 func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Responder) {
 	key := getRoutingKey(request)
-	local := store.findShard(key)
+	local := store.dataShards.findShard(key)
 	if local == nil {
-		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)})
+		respond(&pb.Response{Error: store.newUnknownKeyError()})
 		return
 	}
 	if failure := store.Repair.Adoption.CheckShard(local.id); failure != nil {
@@ -35,9 +35,22 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 	store.serveOnShard(local.id, local, request, guard, respond)
 }
 
-// ServeDirectory is Serve for the directory shard's key space.
-func (store *Store) ServeDirectory(request *pb.Request, respond Responder) {
-	store.serveOnShard(identity.DirectoryShardID, store.shardsByID[identity.DirectoryShardID], request, nil, respond)
+// ServeSystem is Serve for the system key space.
+func (store *Store) ServeSystem(request *pb.Request, respond Responder) {
+	key := getRoutingKey(request)
+	local := store.systemShards.findShard(key)
+	if local == nil {
+		respond(&pb.Response{Error: store.newUnknownKeyError()})
+		return
+	}
+	if local.id != identity.DirectoryShardID { // Balancing leaves the directory alone.
+		local.load.RecordRequest(key, request)
+	}
+	store.serveOnShard(local.id, local, request, nil, respond)
+}
+
+func (store *Store) newUnknownKeyError() *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)
 }
 
 func getRoutingKey(request *pb.Request) []byte {
@@ -100,8 +113,8 @@ func (store *Store) serveAfterPoll(id identity.ShardID, parameter string, timest
 		switch {
 		case failure != nil:
 			respond(&pb.Response{Error: failure})
-		case id == identity.DirectoryShardID:
-			store.ServeDirectory(request, respond)
+		case id.IsSystem():
+			store.ServeSystem(request, respond)
 		default:
 			store.ServeGuarded(request, guard, respond)
 		}
@@ -192,10 +205,8 @@ func (store *Store) waitUntilReadable(id identity.ShardID, span *keyspan.Span, p
 
 // FindShard returns the data shard whose local replica contains key.
 func (store *Store) FindShard(key []byte) (identity.ShardID, bool) {
-	if local := store.findShard(key); local.isRunning() {
-		return local.id, true
-	}
-	return 0, false
+	id := store.FindShardIn(false, key)
+	return id, id != 0
 }
 
 // GetRoute returns what the local replica knows about its shard, or nil if there is none.

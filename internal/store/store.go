@@ -4,7 +4,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -12,7 +11,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"sort"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -70,8 +68,8 @@ type Options struct {
 	Witness   raftlog.Witness
 	Random    *rand.Rand
 	Logger    *slog.Logger
-	// Routes holds the data shards, and DirectoryRoutes the directory shard. The store only reads them.
-	Routes, DirectoryRoutes *routing.Cache
+	// Routes holds the data shards, and SystemRoutes the system shards. The store only reads them.
+	Routes, SystemRoutes *routing.Cache
 	// OnFailure reports an error after which the node must stop, such as a failed fsync.
 	OnFailure func(error)
 	// HasPeers reports whether other nodes hold every shard of this one. Otherwise Open discards no data by itself.
@@ -108,9 +106,8 @@ type Store struct {
 	pageCache *shard.PageCache
 	stats     Stats
 
-	shardsByID map[identity.ShardID]*localShard
-	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
-	dataShards []*localShard
+	shardsByID               map[identity.ShardID]*localShard
+	systemShards, dataShards shardList
 
 	// checkNewReplica and getRecordedDescriptor may be nil.
 	checkNewReplica       func(NewReplica) error
@@ -233,11 +230,11 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
-	var dataSpecs []lsm.TreeSpec
-	for _, local := range store.dataShards {
-		dataSpecs = append(dataSpecs, local.getTreeSpec())
+	var specs []lsm.TreeSpec
+	for local := range store.listShards() {
+		specs = append(specs, local.getTreeSpec())
 	}
-	if err := store.skippedSplits.LoadSplits(dataSpecs); err != nil {
+	if err := store.skippedSplits.LoadSplits(specs); err != nil {
 		return err
 	}
 	store.log.FinishRecovery()
@@ -270,8 +267,10 @@ func (store *Store) startRecoveredReplicas() {
 // listShards yields every reserved shard, in a repeatable order. The loop body may add and remove shards.
 func (store *Store) listShards() iter.Seq[*localShard] {
 	return func(yield func(*localShard) bool) {
-		if directory := store.shardsByID[identity.DirectoryShardID]; directory != nil && !yield(directory) {
-			return
+		for _, local := range store.systemShards {
+			if !yield(local) {
+				return
+			}
 		}
 		for _, local := range store.dataShards {
 			if !yield(local) {
@@ -292,47 +291,15 @@ func (store *Store) listReplicas() iter.Seq[*localShard] {
 	}
 }
 
-// searchShards returns the number of data shards that start at or below key.
-func (store *Store) searchShards(key []byte) int {
-	return sort.Search(len(store.dataShards), func(index int) bool { return bytes.Compare(store.dataShards[index].span.Start, key) > 0 })
-}
-
-// findShard returns the data shard that contains key, or nil.
-func (store *Store) findShard(key []byte) *localShard {
-	if count := store.searchShards(key); count > 0 && store.dataShards[count-1].span.EndsAfter(key) {
-		return store.dataShards[count-1]
-	}
-	return nil
-}
-
-// findOverlap returns another shard whose span overlaps the descriptor's, or nil.
-func (store *Store) findOverlap(descriptor *pb.ShardDescriptor) *localShard {
-	if descriptor.GetShardID() == identity.DirectoryShardID {
-		return nil
-	}
-	span := descriptor.GetKeySpan()
-	for _, local := range store.dataShards[max(store.searchShards(span.Start)-1, 0):] {
-		if !span.EndsAfter(local.span.Start) {
-			break
-		}
-		if local.id != descriptor.GetShardID() && local.span.Overlaps(span) {
-			return local
-		}
-	}
-	return nil
-}
-
-// reserveShard returns the record of shard id, with the given replica ID and span. A shard's start
-// key never changes. dataShards is copied on write, for the sake of running iterations.
+// reserveShard returns the record of shard id, with the given replica ID and span. A shard's start key never changes.
 func (store *Store) reserveShard(id identity.ShardID, replicaID identity.ReplicaID, span keyspan.Span) *localShard {
 	local := store.shardsByID[id]
 	if local == nil {
 		local = &localShard{id: id}
 		store.shardsByID[id] = local
 		store.Repair.Loss.InheritCompleteness(id, span)
-		if id != identity.DirectoryShardID {
-			store.dataShards = slices.Insert(slices.Clip(store.dataShards), store.searchShards(span.Start), local)
-		}
+		shards := store.getShardList(id.IsSystem())
+		*shards = slices.Insert(slices.Clip(*shards), shards.countStartingThrough(span.Start), local)
 	}
 	local.replicaID, local.span = replicaID, span
 	return local
@@ -345,7 +312,8 @@ func (store *Store) releaseShard(local *localShard) {
 	delete(store.shardsByID, local.id)
 	store.sender.RemoveShard(local.id)
 	store.Repair.Loss.RemoveShard(local.id)
-	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
+	shards := store.getShardList(local.id.IsSystem())
+	*shards = slices.DeleteFunc(slices.Clone(*shards), func(other *localShard) bool { return other == local })
 }
 
 func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {

@@ -27,9 +27,9 @@ const (
 // ShardRequest is one attempt on the receiver's replica that holds key. Exactly one of the
 // operations is set.
 type ShardRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	IsDirectory bool                   `protobuf:"varint,1,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
-	Key         []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsSystem bool                   `protobuf:"varint,1,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The end of the keys from key on that the sender takes for one shard. Empty means no bound.
 	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The sender's route. The response has the receiver's route if that differs.
@@ -120,9 +120,9 @@ func (*ShardRequest) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ShardRequest) GetIsDirectory() bool {
+func (x *ShardRequest) GetIsSystem() bool {
 	if x != nil {
-		return x.IsDirectory
+		return x.IsSystem
 	}
 	return false
 }
@@ -1090,7 +1090,7 @@ func (x *FloorResponse) GetIsLeader() []bool {
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	IsDirectory   bool                   `protobuf:"varint,2,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	IsSystem      bool                   `protobuf:"varint,2,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
 	Route         *tidemarkpb.Route      `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1133,9 +1133,9 @@ func (x *Probe) GetKey() []byte {
 	return nil
 }
 
-func (x *Probe) GetIsDirectory() bool {
+func (x *Probe) GetIsSystem() bool {
 	if x != nil {
-		return x.IsDirectory
+		return x.IsSystem
 	}
 	return false
 }
@@ -1151,9 +1151,9 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xf3\f\n" +
-	"\fShardRequest\x12!\n" +
-	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xed\f\n" +
+	"\fShardRequest\x12\x1b\n" +
+	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
 	"\bshard_id\x18\x04 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -1245,10 +1245,10 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\tis_commit\x18\x03 \x01(\bR\bisCommit\"J\n" +
 	"\rFloorResponse\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x03(\bR\bisLeader\"f\n" +
+	"\tis_leader\x18\x02 \x03(\bR\bisLeader\"`\n" +
 	"\x05Probe\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12(\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
+	"\tis_system\x18\x02 \x01(\bR\bisSystem\x12(\n" +
 	"\x05route\x18\x03 \x01(\v2\x12.tidemark.v1.RouteR\x05routeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (

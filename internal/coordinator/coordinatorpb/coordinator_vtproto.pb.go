@@ -445,9 +445,9 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.IsDirectory {
+	if m.IsSystem {
 		i--
-		if m.IsDirectory {
+		if m.IsSystem {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1428,9 +1428,9 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.IsDirectory {
+	if m.IsSystem {
 		i--
-		if m.IsDirectory {
+		if m.IsSystem {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1454,7 +1454,7 @@ func (m *ShardRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IsDirectory {
+	if m.IsSystem {
 		n += 2
 	}
 	l = len(m.Key)
@@ -1986,7 +1986,7 @@ func (m *Probe) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsDirectory {
+	if m.IsSystem {
 		n += 2
 	}
 	if m.Route != nil {
@@ -2034,7 +2034,7 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSystem", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2051,7 +2051,7 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDirectory = bool(v != 0)
+			m.IsSystem = bool(v != 0)
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
@@ -4836,7 +4836,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSystem", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4853,7 +4853,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDirectory = bool(v != 0)
+			m.IsSystem = bool(v != 0)
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
@@ -4951,7 +4951,7 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSystem", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4968,7 +4968,7 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDirectory = bool(v != 0)
+			m.IsSystem = bool(v != 0)
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
@@ -7745,7 +7745,7 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSystem", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7762,7 +7762,7 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDirectory = bool(v != 0)
+			m.IsSystem = bool(v != 0)
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)

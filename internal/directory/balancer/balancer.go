@@ -210,7 +210,7 @@ func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, re
 		}
 		childIDs := make([]identity.ShardID, len(keys))
 		for index := range childIDs {
-			childIDs[index] = identity.ShardID(response.FirstShardId) + identity.ShardID(index)
+			childIDs[index] = shardID.MakeChildID(response.FirstShardId + uint64(index))
 		}
 		balancer.options.Store.Split(shardID, keys, childIDs, func(failure *pb.Error) {
 			delete(balancer.splitting, shardID)

@@ -76,7 +76,7 @@ func (catalog *Catalog) GetShard(shardID identity.ShardID) *pb.ShardDescriptor {
 
 // NewMissingShardError describes a shard without a record. A split may be about to report it.
 func (catalog *Catalog) NewMissingShardError(shardID identity.ShardID) *pb.Error {
-	if uint64(shardID) < catalog.GetCluster().GetNextShardId() {
+	if shardID.GetSerialNumber() < catalog.GetCluster().GetNextShardId() {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is not known to the directory yet, or its split failed", shardID)
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d does not exist", shardID)

@@ -20,7 +20,7 @@ import (
 
 // Store gives access to the node's replica of the directory shard.
 type Store interface {
-	ServeDirectory(request *pb.Request, respond store.Responder)
+	ServeSystem(request *pb.Request, respond store.Responder)
 	ReadState(id identity.ShardID, span *keyspan.Span, done func(*shard.State, *pb.Error))
 	GetRoute(id identity.ShardID) *pb.Route
 	TransferLeader(id identity.ShardID, node identity.NodeID) *pb.Error

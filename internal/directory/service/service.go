@@ -113,7 +113,7 @@ func (service *Service) restart(cause error) {
 // readRows reads span at one timestamp, page by page, and then initializes the service.
 func (service *Service) readRows(span *pb.Span, readTimestamp uint64, records []*directorypb.Record) {
 	request := &pb.Request{Direct: true, Scan: &pb.ScanRequest{Span: span, ReadTimestamp: readTimestamp}}
-	service.options.Store.ServeDirectory(request, func(response *pb.Response) {
+	service.options.Store.ServeSystem(request, func(response *pb.Response) {
 		service.options.Loop.Post(func() {
 			if service.isStopped {
 				return
@@ -355,7 +355,7 @@ func (service *Service) commit(transaction *transaction, done func(isCommitted b
 	}
 	service.isWriting = true
 	service.options.Stats.WriteCount++
-	service.options.Store.ServeDirectory(&pb.Request{Direct: true, Write: request}, func(response *pb.Response) {
+	service.options.Store.ServeSystem(&pb.Request{Direct: true, Write: request}, func(response *pb.Response) {
 		service.options.Loop.Post(func() {
 			if service.isStopped {
 				done(response.Error == nil)

@@ -100,8 +100,8 @@ func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
 		return
 	}
 	transaction.put(&directorypb.Record{Shard: descriptor})
-	if transaction.getCluster().NextShardId <= descriptor.Id {
-		transaction.editCluster().NextShardId = descriptor.Id + 1
+	if number := descriptor.GetShardID().GetSerialNumber(); transaction.getCluster().NextShardId <= number {
+		transaction.editCluster().NextShardId = number + 1
 	}
 }
 

@@ -30,19 +30,19 @@ type ServeFunc func(context.Context, *pb.Request) (*pb.Response, error)
 // Catalog reads receipts. It blocks, and is safe for concurrent use.
 // The purges that it returns lack what Progress.DescribeErasure adds.
 type Catalog struct {
-	// ServeDirectory serves the directory shard's key space.
-	ServeDirectory ServeFunc
+	// ServeSystem serves the directory shard's key space.
+	ServeSystem ServeFunc
 	// WaitForReceipts is the blocking form of the coordinator's. Only FindPurge needs it.
 	WaitForReceipts func(context.Context) error
 }
 
 func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error) {
-	response, err := catalog.ServeDirectory(ctx, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
+	response, err := catalog.ServeSystem(ctx, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
 	return response.GetGet().GetRow(), err
 }
 
 func (catalog *Catalog) readPage(ctx context.Context, scan *pb.ScanRequest) (rows []*pb.Row, remaining *pb.Span, _ error) {
-	response, err := catalog.ServeDirectory(ctx, &pb.Request{Scan: scan})
+	response, err := catalog.ServeSystem(ctx, &pb.Request{Scan: scan})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -43,9 +43,9 @@ func openTestCluster(t testing.TB, options lsm.Options) *testCluster {
 	machines, err := shard.Create(engine, 1, []*pb.ShardDescriptor{{Id: 1, Replicas: replicas}, {Id: 2, Replicas: replicas}})
 	require.NoError(t, err)
 	cluster := &testCluster{t: t, directory: machines[0], data: machines[1], now: hlc.MinValidTimestamp}
-	cluster.Catalog = Catalog{ServeDirectory: cluster.makeServeFunc(cluster.directory)}
+	cluster.Catalog = Catalog{ServeSystem: cluster.makeServeFunc(cluster.directory)}
 	cluster.serveData = cluster.makeServeFunc(cluster.data)
-	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(uncheckedThroughKey)}}})
+	cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(uncheckedThroughKey)}}})
 	return cluster
 }
 
@@ -95,7 +95,7 @@ func (cluster *testCluster) requireWrite(serve ServeFunc, write *pb.WriteRequest
 func (cluster *testCluster) publishReceipts() {
 	for _, receipt := range cluster.data.GetState().Receipts {
 		for rows := range slices.Chunk(makeReceiptRows(receipt), 16) {
-			cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: rows})
+			cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: rows})
 		}
 	}
 	release := &shardpb.ReleaseReceipts{ThroughCommitTimestamp: uint64(cluster.now)}
@@ -164,7 +164,7 @@ func TestReceiptAboveTheValueLimitIsStoredInParts(t *testing.T) {
 	}
 	purgeID := cluster.requireWrite(cluster.serveData, write).PurgeId
 	rows := makeReceiptRows(cluster.data.GetState().Receipts[0])
-	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: rows[:4]})
+	cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: rows[:4]})
 	require.Empty(t, cluster.listAll(&pb.ListPurgesRequest{Limit: 10}), "an incomplete receipt is not listed")
 
 	cluster.publishReceipts()
@@ -187,8 +187,8 @@ func TestExpirationRemovesOnlyOlderRowsAndNeverMovesBack(t *testing.T) {
 	watermark := cluster.now
 	expected := runNamed("new")
 	cluster.publishReceipts()
-	cluster.requireWrite(cluster.ServeDirectory, makeExpiration(watermark, watermark, nil))
-	_, err := cluster.ServeDirectory(t.Context(), &pb.Request{Write: makeExpiration(watermark-1, watermark-1, nil)})
+	cluster.requireWrite(cluster.ServeSystem, makeExpiration(watermark, watermark, nil))
+	_, err := cluster.ServeSystem(t.Context(), &pb.Request{Write: makeExpiration(watermark-1, watermark-1, nil)})
 	require.ErrorContains(t, err, "precondition failed")
 
 	page, err := cluster.List(t.Context(), &pb.ListPurgesRequest{})

@@ -37,19 +37,19 @@ type Cutoffs struct {
 // FindCutoffs answers query from the receipts that the directory held when it was called. It does not wait for others.
 // Its cost follows the number of keys and of the receipts that cover them, and it retains one page of rows at a time.
 func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	findCutoffs(service.options.Coordinator.ServeDirectory, query, done)
+	findCutoffs(service.options.Coordinator.ServeSystem, query, done)
 }
 
 // cutoffLookup is one call of FindCutoffs. Its first failure ends it.
 type cutoffLookup struct {
 	CutoffQuery
-	serveDirectory func(*pb.Request, func(*pb.Response))
-	cutoffs        []hlc.Timestamp
-	done           func(Cutoffs, *pb.Error)
+	serveSystem func(*pb.Request, func(*pb.Response))
+	cutoffs     []hlc.Timestamp
+	done        func(Cutoffs, *pb.Error)
 }
 
-func findCutoffs(serveDirectory func(*pb.Request, func(*pb.Response)), query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	lookup := &cutoffLookup{query, serveDirectory, make([]hlc.Timestamp, len(query.Keys)), done}
+func findCutoffs(serveSystem func(*pb.Request, func(*pb.Response)), query CutoffQuery, done func(Cutoffs, *pb.Error)) {
+	lookup := &cutoffLookup{query, serveSystem, make([]hlc.Timestamp, len(query.Keys)), done}
 	if query.CommittedThrough <= query.CommittedAfter {
 		lookup.finishLookup()
 		return
@@ -152,7 +152,7 @@ func (lookup *cutoffLookup) readParts(partKeys [][]byte, batchLength int, onAppl
 		return
 	}
 	count := min(len(partKeys), batchLength)
-	lookup.serveDirectory(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: partKeys[:count]}}, func(response *pb.Response) {
+	lookup.serveSystem(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: partKeys[:count]}}, func(response *pb.Response) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && count > 1 { // The rows exceed the size of a response.
 			lookup.readParts(partKeys, max(1, count/8), onApplied)
 			return
@@ -194,7 +194,7 @@ func (lookup *cutoffLookup) raiseCutoffs(span keyspan.Span, cutoff hlc.Timestamp
 
 func (lookup *cutoffLookup) readPage(span keyspan.Span, pageLength uint32, onRead func(rows []*pb.Row, remaining *pb.Span)) {
 	request := &pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(span), Limit: pageLength}}
-	lookup.serveDirectory(request, func(response *pb.Response) { lookup.decodeRows(response, onRead) })
+	lookup.serveSystem(request, func(response *pb.Response) { lookup.decodeRows(response, onRead) })
 }
 
 func (lookup *cutoffLookup) decodeRows(response *pb.Response, onRead func(rows []*pb.Row, remaining *pb.Span)) {
@@ -209,7 +209,7 @@ func (lookup *cutoffLookup) decodeRows(response *pb.Response, onRead func(rows [
 
 // finishLookup reads the expiry bounds last, so that they cover the rows that expired during the lookup.
 func (lookup *cutoffLookup) finishLookup() {
-	lookup.serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+	lookup.serveSystem(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 		bounds := parseExpiryBounds(response.Get.GetRow())
 		lookup.done(Cutoffs{ByKey: lookup.cutoffs, ExpiredThrough: max(bounds.complete, bounds.partial)}, response.Error)
 	})

@@ -22,7 +22,7 @@ type lookupCost struct{ requestCount, rowCount int }
 // findCutoffs runs a lookup whose multi-gets fail above maxKeyCount keys, as they do above their size limit.
 func (cluster *testCluster) findCutoffs(query CutoffQuery, maxKeyCount int) (result Cutoffs, cost lookupCost) {
 	serveRequest := func(request *pb.Request) *pb.Response {
-		response, err := cluster.ServeDirectory(cluster.t.Context(), request)
+		response, err := cluster.ServeSystem(cluster.t.Context(), request)
 		require.NoError(cluster.t, err)
 		return response
 	}
@@ -71,7 +71,7 @@ func TestCutoffsMatchAScanOfAllReceipts(t *testing.T) {
 			receipt.Keys = [][]byte{drawKey()}
 		}
 		receipts = append(receipts, receipt)
-		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
 	}
 	for range 200 {
 		query := CutoffQuery{CommittedAfter: hlc.Timestamp(random.IntN(receiptCount / 2))}
@@ -110,8 +110,8 @@ func TestCutoffLookupSkipsTheReceiptsOfOtherKeys(t *testing.T) {
 		span := pb.NewSpan(makePrefixSpan(fmt.Sprintf("t/%03d/%02d/", index/100, index%100)))
 		rows = append(rows, makeReceiptRows(&shardpb.Receipt{CommitTimestamp: index + 2, Cutoff: index + 1, Spans: []*pb.Span{span}})...)
 	}
-	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: rows})
-	cluster.requireWrite(cluster.ServeDirectory, expiryBounds{complete: 3, partial: 5}.makeWrite(nil))
+	cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: rows})
+	cluster.requireWrite(cluster.ServeSystem, expiryBounds{complete: 3, partial: 5}.makeWrite(nil))
 	query := CutoffQuery{Keys: [][]byte{[]byte("t/000/07/a"), []byte("t/199/98/b")}, CommittedThrough: hlc.MaxTimestamp}
 	cutoffs, cost := cluster.findCutoffs(query, pb.MaxMultiGetKeyCount)
 	require.Equal(t, Cutoffs{ByKey: []hlc.Timestamp{8, 19_999}, ExpiredThrough: 5}, cutoffs)

@@ -10,7 +10,7 @@ import (
 
 // readPage calls done with one page of the directory's rows, which is empty only if no span remains.
 func (service *Service) readPage(scan *pb.ScanRequest, done func(rows []*pb.Row, remaining *pb.Span, failure *pb.Error)) {
-	service.options.Coordinator.ServeDirectory(&pb.Request{Scan: scan}, func(response *pb.Response) {
+	service.options.Coordinator.ServeSystem(&pb.Request{Scan: scan}, func(response *pb.Response) {
 		var page pb.ScanResponse
 		failure := cmp.Or(response.Error, convertDecodeError(page.UnmarshalVT(response.Scan.GetEncodedRows())))
 		if remaining := response.Scan.GetRemainingSpan(); failure != nil {
@@ -41,7 +41,7 @@ func (service *Service) getRows(keys [][]byte, done func([]*pb.Row, *pb.Error)) 
 		return
 	}
 	count := min(len(keys), pb.MaxMultiGetKeyCount)
-	service.options.Coordinator.ServeDirectory(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys[:count]}}, func(response *pb.Response) {
+	service.options.Coordinator.ServeSystem(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys[:count]}}, func(response *pb.Response) {
 		var page pb.ScanResponse
 		if failure := cmp.Or(response.Error, convertDecodeError(page.UnmarshalVT(response.Scan.GetEncodedRows()))); failure != nil {
 			done(nil, failure)
@@ -56,7 +56,7 @@ func (service *Service) FindReceipt(purgeID string, done func(*shardpb.Receipt, 
 	var receipt *shardpb.Receipt
 	var readPage func(*pb.Span)
 	readPage = func(span *pb.Span) {
-		service.options.Coordinator.ServeDirectory(&pb.Request{Scan: &pb.ScanRequest{Span: span}}, func(response *pb.Response) {
+		service.options.Coordinator.ServeSystem(&pb.Request{Scan: &pb.ScanRequest{Span: span}}, func(response *pb.Response) {
 			var page pb.ScanResponse
 			err := page.UnmarshalVT(response.Scan.GetEncodedRows())
 			for _, row := range page.Rows {

@@ -37,7 +37,7 @@ func (service *Service) markUncheckedReceipts(done func(*pb.Error)) {
 			commit = getCommitTimestamp(getPurgeID(newest.Key))
 		}
 		key := []byte(uncheckedThroughKey)
-		service.options.Coordinator.ServeDirectory(&pb.Request{Write: &pb.WriteRequest{
+		service.options.Coordinator.ServeSystem(&pb.Request{Write: &pb.WriteRequest{
 			Mutations:    []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(commit))}},
 			Precondition: &pb.Precondition{Key: key, IfAbsent: true},
 		}}, func(response *pb.Response) {

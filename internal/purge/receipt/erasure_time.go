@@ -30,7 +30,7 @@ func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, 
 	erased, err := catalog.findErasureTime(ctx, purge)
 	if erased == 0 && err == nil {
 		key := []byte(confirmedPrefix + purge.Id)
-		_, err = catalog.ServeDirectory(ctx, &pb.Request{Write: &pb.WriteRequest{
+		_, err = catalog.ServeSystem(ctx, &pb.Request{Write: &pb.WriteRequest{
 			Mutations: []*pb.Mutation{{Key: key}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true},
 		}})
 		var failure *pb.Error

@@ -22,7 +22,7 @@ func TestPurgeIsAbsentOnlyIfNoShardHoldsItsReceipt(t *testing.T) {
 	t.Parallel()
 	for _, isByName := range []bool{false, true} {
 		cluster := newTestCluster(t)
-		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(claimPrefix + "job"), Value: []byte{1}}}})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(claimPrefix + "job"), Value: []byte{1}}}})
 		purgeID := cluster.runPurge("job").PurgeId
 		request := &pb.GetPurgeRequest{Id: purgeID}
 		if isByName {
@@ -54,7 +54,7 @@ func TestErasureTimeDoesNotMoveToALaterMark(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, expected, hlc.Timestamp(result.CommitTimestamp))
 	for _, key := range []string{"unrelated", markPrefix + formatTimestamp(cluster.now)} {
-		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key)}}})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key)}}})
 		actual, err := cluster.RecordErasureTime(t.Context(), purge, &Progress{})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -71,7 +71,7 @@ func TestLookupThatOverlapsTheExpiryReportsNoErasureTime(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, hasReceipt)
 
-	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, Cutoff: uint64(cluster.now)})
+	cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, Cutoff: uint64(cluster.now)})
 	hasReceipt, err = cluster.AddErasureTime(t.Context(), purge, &Progress{})
 	require.NoError(t, err)
 	require.False(t, hasReceipt)

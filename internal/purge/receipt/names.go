@@ -23,7 +23,7 @@ func (service *Service) ReadClaim(name string, done func(claim *purgepb.Claim, v
 // ReplaceClaim stores claim, and calls done with its version. It fails with PRECONDITION_FAILED unless the stored claim has version.
 func (service *Service) ReplaceClaim(name string, claim *purgepb.Claim, version uint64, done func(version uint64, failure *pb.Error)) {
 	key := []byte(claimPrefix + name)
-	service.options.Coordinator.ServeDirectory(&pb.Request{Write: &pb.WriteRequest{
+	service.options.Coordinator.ServeSystem(&pb.Request{Write: &pb.WriteRequest{
 		Mutations:    []*pb.Mutation{{Key: key, Value: shardpb.MustMarshal(claim)}},
 		Precondition: &pb.Precondition{Key: key, IfTimestamp: version, IfAbsent: version == 0},
 	}}, func(response *pb.Response) { done(response.Write.GetCommitTimestamp(), response.Error) })
@@ -41,7 +41,7 @@ func (service *Service) FindNamedReceipt(name string, done func(*shardpb.Receipt
 }
 
 func (service *Service) getRow(key string, done func(*pb.Row, *pb.Error)) {
-	service.options.Coordinator.ServeDirectory(&pb.Request{Get: &pb.GetRequest{Key: []byte(key)}}, func(response *pb.Response) {
+	service.options.Coordinator.ServeSystem(&pb.Request{Get: &pb.GetRequest{Key: []byte(key)}}, func(response *pb.Response) {
 		done(response.Get.GetRow(), response.Error)
 	})
 }

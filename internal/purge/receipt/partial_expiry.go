@@ -56,7 +56,7 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 		for _, mark := range marks[:expiredCount] {
 			pass.markDeletions = append(pass.markDeletions, &pb.Mutation{Key: mark.Key, Delete: true})
 		}
-		service.options.Coordinator.ServeDirectory(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		service.options.Coordinator.ServeSystem(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 			if pass.boundsRow = response.Get.GetRow(); response.Error != nil {
 				pass.done(false)
 				return
@@ -157,7 +157,7 @@ func (pass *expiryPass) storeDeletions(deletions []*pb.Mutation, onStored func()
 	write := bounds.makeWrite(pass.boundsRow)
 	value := write.Mutations[0].Value
 	write.Mutations = append(write.Mutations, deletions...)
-	pass.service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+	pass.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			pass.done(false)
 			return

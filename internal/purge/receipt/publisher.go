@@ -169,7 +169,7 @@ func (publisher *publisher) writeRows(rows []*pb.Mutation, done func(*pb.Error))
 			isAdded[key], write.Mutations, writeBytes = true, append(write.Mutations, rows[0]), writeBytes+rows[0].SizeVT()
 		}
 	}
-	publisher.service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+	publisher.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			done(response.Error)
 		} else {

@@ -84,7 +84,7 @@ func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix
 	}
 	key := []byte(prefix + formatTimestamp(watermark) + suffix)
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
-	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+	service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error == nil {
 			service.runningTime = written
 		}
@@ -95,7 +95,7 @@ func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix
 }
 
 func (service *Service) expireRows(elapsed time.Duration) {
-	serve := service.options.Coordinator.ServeDirectory
+	serve := service.options.Coordinator.ServeSystem
 	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 		if response.Error != nil {
 			return
@@ -127,7 +127,7 @@ func (service *Service) confirmExpiry(mark *pb.Row, elapsed time.Duration, done 
 
 // FenceExpiry replaces the row at expiredKey, so that no removal that an earlier retention allowed can still commit.
 func (service *Service) FenceExpiry(done func(*pb.Error)) {
-	serve := service.options.Coordinator.ServeDirectory
+	serve := service.options.Coordinator.ServeSystem
 	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 		if response.Error != nil {
 			done(response.Error)
@@ -152,7 +152,7 @@ func (service *Service) expireThrough(watermark hlc.Timestamp, previous *pb.Row,
 	service.findExpiryCutoff(watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
 		if service.isExpiring = false; failure == nil {
 			request := &pb.Request{Write: makeExpiration(watermark, cutoff, previous)}
-			service.options.Coordinator.ServeDirectory(request, func(*pb.Response) { done() })
+			service.options.Coordinator.ServeSystem(request, func(*pb.Response) { done() })
 		}
 	})
 }

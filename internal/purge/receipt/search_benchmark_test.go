@@ -38,7 +38,7 @@ func BenchmarkReceiptQueries(b *testing.B) {
 			write.Mutations = append(write.Mutations, makeReceiptRows(receipt)...)
 		}
 		purgeIDs = append(purgeIDs, receipt.GetPurgeID())
-		if cluster.requireWrite(cluster.ServeDirectory, write); tree.GetStats().BufferBytes > 64<<20 {
+		if cluster.requireWrite(cluster.ServeSystem, write); tree.GetStats().BufferBytes > 64<<20 {
 			require.NoError(b, cluster.directory.BeginCheckpoint().Publish())
 			var options lsm.PlanOptions
 			for compaction := tree.PlanCompaction(options); compaction != nil; compaction = tree.PlanCompaction(options) {

@@ -17,7 +17,7 @@ import (
 
 func (cluster *testCluster) storeReceipt(prefix string, commit hlc.Timestamp) {
 	receipt := &shardpb.Receipt{CommitTimestamp: uint64(commit), Spans: []*pb.Span{pb.NewSpan(makePrefixSpan(prefix))}}
-	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
+	cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
 }
 
 func TestSearchReadsFewOfTheRowsUnderAPrefix(t *testing.T) {
@@ -29,8 +29,8 @@ func TestSearchReadsFewOfTheRowsUnderAPrefix(t *testing.T) {
 			cluster.storeReceipt(fmt.Sprintf("t/%04d/", index*keyStep%count), cluster.now)
 		}
 		var rowCount atomic.Uint32
-		catalog := Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-			response, err := cluster.ServeDirectory(ctx, request)
+		catalog := Catalog{ServeSystem: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			response, err := cluster.ServeSystem(ctx, request)
 			rowCount.Add(response.GetScan().GetRowCount())
 			return response, err
 		}}
@@ -52,7 +52,7 @@ func TestSearchFindsOldReceiptsWithoutEarlyRows(t *testing.T) {
 	cluster.storeReceipt("t/1/", commit)
 	for _, marker := range []*pb.Mutation{{Delete: true}, {Value: []byte(formatTimestamp(commit))}} {
 		marker.Key = []byte(uncheckedThroughKey)
-		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: []*pb.Mutation{marker}})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{marker}})
 		request := &pb.ListPurgesRequest{Span: pb.NewSpan(makePrefixSpan("t/")), CommittedAfter: uint64(commit - 1), Limit: 1}
 		require.Len(t, cluster.listAll(request), 1)
 	}
@@ -67,11 +67,11 @@ func TestSearchReadsFewReceiptsBeyondItsPage(t *testing.T) {
 		for index := range spanCount {
 			receipt.Spans = append(receipt.Spans, pb.NewSpan(makePrefixSpan(fmt.Sprintf("t/%08190d", 2*index))))
 		}
-		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
 	}
 	var readBytes atomic.Int64
-	catalog := Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-		response, err := cluster.ServeDirectory(ctx, request)
+	catalog := Catalog{ServeSystem: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		response, err := cluster.ServeSystem(ctx, request)
 		if bytes.HasPrefix(request.Scan.GetSpan().GetStart(), []byte(receiptPrefix)) {
 			readBytes.Add(int64(len(response.GetScan().GetEncodedRows())))
 		}

@@ -37,7 +37,7 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 // purges that overlap the hull of its keys and did not commit before it. Those include its own.
 func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string, failure *pb.Error)) {
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(undonePrefix + purge.Id)}}}
-	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+	service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			done(nil, response.Error)
 			return

@@ -80,7 +80,7 @@ func (removal *valueHashRemoval) rewriteClaim(row *pb.Row, claim *purgepb.Claim,
 
 func (removal *valueHashRemoval) writeRow(row *pb.Mutation, precondition *pb.Precondition, done func()) {
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{row}, Precondition: precondition}
-	removal.service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+	removal.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 		if !removal.stopIfFailed(response.Error) {
 			done()
 		}

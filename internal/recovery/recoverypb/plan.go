@@ -59,15 +59,23 @@ func (plan *Plan) IsExcluded(node identity.NodeID) bool {
 	return uint32(node) < plan.GetNextNodeId() && plan.FindMember(node) == nil
 }
 
+// ListSystemShards returns the system shards in key order. The first is the directory.
+func (plan *Plan) ListSystemShards() []*ShardPlan {
+	return plan.Shards[:sort.Search(len(plan.Shards), func(index int) bool { return !plan.Shards[index].Shard.GetShardID().IsSystem() })]
+}
+
+// ListDataShards returns the data shards in key order.
+func (plan *Plan) ListDataShards() []*ShardPlan { return plan.Shards[len(plan.ListSystemShards()):] }
+
 // FindShard returns the plan of descriptor's shard, or nil if the successor has created it. plan may be nil.
 func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
 	if plan == nil {
 		return nil
 	}
-	if descriptor.GetShardID() == identity.DirectoryShardID {
-		return plan.Shards[0]
+	shards := plan.ListDataShards()
+	if descriptor.GetShardID().IsSystem() {
+		shards = plan.ListSystemShards()
 	}
-	shards := plan.Shards[1:]
 	index, isFound := sort.Find(len(shards), func(index int) int { return bytes.Compare(descriptor.GetStart(), shards[index].Shard.Start) })
 	if !isFound || shards[index].Shard.Id != descriptor.GetId() {
 		return nil
@@ -78,7 +86,7 @@ func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
 // IsDiscarded reports whether the shard with id and start is a predecessor's that the successor lacks. A kept log can still
 // split it off. plan may be nil.
 func (plan *Plan) IsDiscarded(id identity.ShardID, start []byte) bool {
-	return uint64(id) < plan.GetNextShardId() && plan.FindShard(&pb.ShardDescriptor{Id: uint64(id), Start: start}) == nil
+	return id.GetSerialNumber() < plan.GetNextShardId() && plan.FindShard(&pb.ShardDescriptor{Id: uint64(id), Start: start}) == nil
 }
 
 // GetFirstLeaderEntry returns the entry that each leader of descriptor's shard has in the successor, or nil. A replica with an
@@ -86,7 +94,7 @@ func (plan *Plan) IsDiscarded(id identity.ShardID, start []byte) bool {
 func (plan *Plan) GetFirstLeaderEntry(descriptor *pb.ShardDescriptor) *Position {
 	shard := plan.FindShard(descriptor)
 	switch {
-	case descriptor.Id >= plan.GetNextShardId():
+	case descriptor.GetShardID().GetSerialNumber() >= plan.GetNextShardId():
 		return nil
 	case shard.GetLastEntry() == nil:
 		return &Position{Term: math.MaxUint64}

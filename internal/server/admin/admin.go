@@ -246,7 +246,7 @@ func (server *Server) DescribeReplicas() *pb.NodeStatus {
 		if !replica.IsVerified && replica.Route.Shard.FindReplica(server.GetIdentity().NodeID).IsVoter() {
 			status.IsReady = false
 		}
-		if replica.Route.Shard.GetShardID() != identity.DirectoryShardID {
+		if !replica.Route.Shard.GetShardID().IsSystem() {
 			status.ReplicaCount++
 			if replica.IsLeader {
 				status.LeaderCount++

@@ -79,9 +79,9 @@ func (server *Server) NewPurgeCatalog() *receipt.Catalog {
 	waitForReceipts := func(ctx context.Context) error {
 		return guard.WaitWithoutPermit(ctx, func() error { return server.ConfirmReceipts(ctx) })
 	}
-	return &receipt.Catalog{WaitForReceipts: waitForReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return &receipt.Catalog{WaitForReceipts: waitForReceipts, ServeSystem: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		return backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
-			server.Node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
+			server.Node.Coordinator.ServeSystem(request, func(response *pb.Response) { done(response, response.Error) })
 		})
 	}}
 }

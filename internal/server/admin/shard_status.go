@@ -20,10 +20,10 @@ type shardReports map[identity.NodeID]*pb.ReplicaStatus
 // summarizeCluster derives the state of every shard from the nodes' replicas. knownRoutes covers
 // the shards of which no replica answers. plan has founded the cluster, unless it is nil.
 func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *recovery.Plan, includeHealthyShards bool) *pb.ClusterStatus {
-	routes, directoryRoutes := routing.NewCache(), routing.NewCache()
+	routes, systemRoutes := routing.NewCache(), routing.NewCache()
 	addRoute := func(route *pb.Route) {
-		if route.Shard.GetShardID() == identity.DirectoryShardID {
-			directoryRoutes.Update(route)
+		if route.Shard.GetShardID().IsSystem() {
+			systemRoutes.Update(route)
 		} else {
 			routes.Update(route)
 		}
@@ -58,8 +58,16 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 		}
 		return summarizeShard(route, answers, lossNodeIDs[route.GetShard().GetId()], plan)
 	}
-	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil))}
+	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(systemRoutes.Find(nil))}
 	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
+	for _, route := range systemRoutes.List(keyspan.Span{}) {
+		shard := summarize(route)
+		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
+		if shard.Explanation != "" && route.Shard.GetShardID() != identity.DirectoryShardID {
+			cluster.Shards = append(cluster.Shards, shard)
+			cluster.UnderReplicatedShardCount++
+		}
+	}
 	for _, segment := range routes.GetSegments(keyspan.Span{}) {
 		route := segment.Route
 		if route == nil {
@@ -82,7 +90,7 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
 	cluster.ReplicationFactor, cluster.Warnings = summarizeVoterCounts(len(nodes),
-		slices.Concat(directoryRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
+		slices.Concat(systemRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
 	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
 	return cluster
 }

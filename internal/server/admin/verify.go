@@ -29,7 +29,7 @@ type verification struct {
 	server        *Server
 	startTime     time.Time
 	readTimestamp uint64
-	isDirectory   bool
+	isSystem      bool
 	// mutex serializes stream.Send.
 	mutex  sync.Mutex
 	stream grpc.ServerStreamingServer[pb.ShardVerification]
@@ -70,12 +70,12 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	if err != nil || !request.IncludeDirectory {
 		return err
 	}
-	return (&verification{server: server, startTime: time.Now(), isDirectory: true, stream: stream}).verifyDirectory(stream.Context())
+	return (&verification{server: server, startTime: time.Now(), isSystem: true, stream: stream}).verifySystemShards(stream.Context())
 }
 
-// verifyDirectory reports the failure to find a timestamp as that of each voter.
-func (job *verification) verifyDirectory(ctx context.Context) error {
-	highest, err := guard.CallOnLoop(ctx, job.server.Loop, job.server.Node.Coordinator.FindHighestDirectoryTimestamp)
+// verifySystemShards reports the failure to find a timestamp as that of each voter.
+func (job *verification) verifySystemShards(ctx context.Context) error {
+	highest, err := guard.CallOnLoop(ctx, job.server.Loop, job.server.Node.Coordinator.FindHighestSystemTimestamp)
 	job.readTimestamp = uint64(highest)
 	return job.forEachShard(ctx, keyspan.Span{}, func(route *pb.Route, span keyspan.Span) error {
 		if err == nil {
@@ -90,10 +90,10 @@ func (job *verification) verifyDirectory(ctx context.Context) error {
 	})
 }
 
-// getRoutes returns the routes of the directory shard, or those of the data shards.
-func (server *Server) getRoutes(isDirectory bool) *routing.Cache {
-	if isDirectory {
-		return server.Node.DirectoryRoutes
+// getRoutes returns the routes of the system shards, or those of the data shards.
+func (server *Server) getRoutes(isSystem bool) *routing.Cache {
+	if isSystem {
+		return server.Node.SystemRoutes
 	}
 	return server.Node.Routes
 }
@@ -102,7 +102,7 @@ func (server *Server) getRoutes(isDirectory bool) *routing.Cache {
 func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, visit func(*pb.Route, keyspan.Span) error) error {
 	for {
 		segment, err := guard.CallOnLoop(ctx, job.server.Loop, func(done func(routing.Segment, *pb.Error)) {
-			done(job.server.getRoutes(job.isDirectory).FindEdge(span, false), nil)
+			done(job.server.getRoutes(job.isSystem).FindEdge(span, false), nil)
 		})
 		if err != nil {
 			return err

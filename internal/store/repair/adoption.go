@@ -38,25 +38,25 @@ type AdoptionCheck struct {
 	attempts                        map[identity.ShardID]*comparisonAttempt
 }
 
-// shardSet holds data shards by their spans, so that it includes the parts of a later split.
+// shardSet holds shards by their spans, so that it includes the parts of a later split.
 type shardSet struct {
-	spans        []keyspan.Span
-	hasDirectory bool
+	systemSpans, dataSpans []keyspan.Span
+}
+
+func (set *shardSet) getSpans(id identity.ShardID) *[]keyspan.Span {
+	if id.IsSystem() {
+		return &set.systemSpans
+	}
+	return &set.dataSpans
 }
 
 func (set *shardSet) addShard(descriptor *pb.ShardDescriptor) {
-	if descriptor.GetShardID() == identity.DirectoryShardID {
-		set.hasDirectory = true
-	} else {
-		set.spans = keyspan.Merge(append(set.spans, descriptor.GetKeySpan()))
-	}
+	spans := set.getSpans(descriptor.GetShardID())
+	*spans = keyspan.Merge(append(*spans, descriptor.GetKeySpan()))
 }
 
 func (set *shardSet) containsShard(local *Shard) bool {
-	if local.ID == identity.DirectoryShardID {
-		return set.hasDirectory
-	}
-	return slices.ContainsFunc(set.spans, func(span keyspan.Span) bool { return span.ContainsSpan(local.Span) })
+	return slices.ContainsFunc(*set.getSpans(local.ID), func(span keyspan.Span) bool { return span.ContainsSpan(local.Span) })
 }
 
 type comparisonAttempt struct {
@@ -125,7 +125,7 @@ func (manager *Manager) IsComparingAdoptedFiles() bool { return manager.Adoption
 
 // GetClientRefusal returns why the local replica of a data shard refuses clients, or an empty string.
 func (manager *Manager) GetClientRefusal(id identity.ShardID) string {
-	if id == identity.DirectoryShardID {
+	if id.IsSystem() {
 		return ""
 	}
 	return manager.Adoption.CheckShard(id).GetMessage()

@@ -101,7 +101,7 @@ func (record *LossRecord) InheritCompleteness(id identity.ShardID, span keyspan.
 		return
 	}
 	for parentID, parentSpan := range record.completeShards {
-		if parentID != identity.DirectoryShardID && parentSpan.ContainsSpan(span) {
+		if parentID.IsSystem() == id.IsSystem() && parentSpan.ContainsSpan(span) {
 			record.completeShards[id], record.isChanged = span, true
 			return
 		}

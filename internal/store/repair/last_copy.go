@@ -142,7 +142,7 @@ func (manager *Manager) checkEveryReplica(predicate func(identity.ShardID) bool)
 	isIncomplete := func(route *pb.Route) bool {
 		return route.Shard.FindReplica(manager.NodeID) != nil && !predicate(route.Shard.GetShardID())
 	}
-	if routes := manager.DirectoryRoutes; routes != nil && slices.ContainsFunc(routes.List(keyspan.Span{}), isIncomplete) {
+	if routes := manager.SystemRoutes; routes != nil && slices.ContainsFunc(routes.List(keyspan.Span{}), isIncomplete) {
 		return false
 	}
 	return !slices.ContainsFunc(manager.Routes.GetSegments(keyspan.Span{}), func(segment routing.Segment) bool {

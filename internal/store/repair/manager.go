@@ -62,9 +62,9 @@ type Options struct {
 	Liveness      *liveness.Monitor
 	Logger        *slog.Logger
 
-	Routes, DirectoryRoutes *routing.Cache
-	HasPeers                func() (bool, error)
-	OnFailure               func(error)
+	Routes, SystemRoutes *routing.Cache
+	HasPeers             func() (bool, error)
+	OnFailure            func(error)
 
 	// Replicas, Disk and GetHistory give the current state of the store.
 	Replicas   ReplicaSet

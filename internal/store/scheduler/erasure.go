@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -104,7 +103,7 @@ func (scheduler *Scheduler) proposeGCPolicy(local Shard) {
 	if policy.GetVersion() <= logged.GetVersion() {
 		return
 	}
-	if local.ID == identity.DirectoryShardID {
+	if local.ID.IsSystem() {
 		policy = policy.CopyWithoutHolds()
 	}
 	if policy = policy.ClipTo(local.Replica.GetState().Descriptor.GetKeySpan()); !policy.HasSameEffect(logged) {

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
@@ -48,7 +47,7 @@ func (scheduler *Scheduler) setMemoryLimits(replicaCount int64) {
 	budgets := &scheduler.Budgets
 	freeBytes := budgets.TombstoneBytes - scheduler.stateMemory.tombstoneBytes
 	for local := range scheduler.Replicas.ListRunningShards() {
-		if local.ID == identity.DirectoryShardID { // The directory must stay writable.
+		if local.ID.IsSystem() { // The system shards must stay writable.
 			continue
 		}
 		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}

@@ -34,12 +34,12 @@ var highestTimestampMethod = rpc.NewMethod[storepb.HighestTimestamp, storepb.Hig
 
 // Options configures a Limiter.
 type Options struct {
-	NodeID                  identity.NodeID
-	Loop                    env.Loop
-	Clock                   *hlc.Clock
-	Endpoint                *rpc.Endpoint
-	Host                    *replica.Host
-	Routes, DirectoryRoutes *routing.Cache
+	NodeID               identity.NodeID
+	Loop                 env.Loop
+	Clock                *hlc.Clock
+	Endpoint             *rpc.Endpoint
+	Host                 *replica.Host
+	Routes, SystemRoutes *routing.Cache
 	// AppendReplicas appends the running replicas to its argument.
 	AppendReplicas func([]*replica.Replica) []*replica.Replica
 	Voters         *VoterReporter
@@ -62,10 +62,10 @@ type Limiter struct {
 }
 
 type timestampWaiter struct {
-	isDirectory bool
-	parameter   string
-	timestamp   hlc.Timestamp
-	done        func(*pb.Error)
+	isSystem  bool
+	parameter string
+	timestamp hlc.Timestamp
+	done      func(*pb.Error)
 }
 
 // RegisterHandler makes the limiter answer the polls of all nodes.
@@ -124,7 +124,7 @@ func (limiter *Limiter) AwaitTimestamp(id identity.ShardID, parameter string, ti
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is checking %d timestamps that are ahead of its clock", node,
 			maxTimestampWaiters))
 	default:
-		limiter.waiters = append(limiter.waiters, timestampWaiter{id == identity.DirectoryShardID, parameter, timestamp, done})
+		limiter.waiters = append(limiter.waiters, timestampWaiter{id.IsSystem(), parameter, timestamp, done})
 		limiter.pollTimestamps()
 	}
 }
@@ -184,8 +184,8 @@ func (limiter *Limiter) finishTimestampPoll(waiters []timestampWaiter, replies p
 	coversData := len(waiters) > 0 && replies.hasEveryQuorum(limiter.Routes)
 	for _, waiter := range waiters {
 		isConclusive := coversData
-		if waiter.isDirectory {
-			isConclusive = replies.hasEveryQuorum(limiter.DirectoryRoutes)
+		if waiter.isSystem {
+			isConclusive = replies.hasEveryQuorum(limiter.SystemRoutes)
 		}
 		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s %d is in the future: the limit is %d, the current time plus the maximum clock offset of %s, or the cluster's highest timestamp",

@@ -38,13 +38,13 @@ type Replicas interface {
 
 // Options configures a Verifier.
 type Options struct {
-	NodeID                  identity.NodeID
-	Loop                    env.Loop
-	Executor                env.Executor
-	Endpoint                *rpc.Endpoint
-	Liveness                *liveness.Monitor
-	Routes, DirectoryRoutes *routing.Cache
-	Replicas                Replicas
+	NodeID               identity.NodeID
+	Loop                 env.Loop
+	Executor             env.Executor
+	Endpoint             *rpc.Endpoint
+	Liveness             *liveness.Monitor
+	Routes, SystemRoutes *routing.Cache
+	Replicas             Replicas
 	// OnReadError reports a failed read of a machine's tables.
 	OnReadError func(*shard.Machine, error)
 }
@@ -62,8 +62,8 @@ func (verifier *Verifier) RegisterHandlers() {
 func (verifier *Verifier) CollectDigests(ctx context.Context, nodes []identity.NodeID, request *pb.ShardVerification,
 	done func([]*pb.ReplicaDigest)) {
 	options, routes := &verifier.Options, verifier.Routes
-	if identity.ShardID(request.ShardId) == identity.DirectoryShardID {
-		routes = options.DirectoryRoutes
+	if identity.ShardID(request.ShardId).IsSystem() {
+		routes = options.SystemRoutes
 	}
 	digests, remainingCount := make([]*pb.ReplicaDigest, len(nodes)), len(nodes)
 	if remainingCount == 0 {
