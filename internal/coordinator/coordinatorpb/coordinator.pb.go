@@ -976,7 +976,11 @@ type FloorRequest struct {
 	// The ID and the generation of each shard.
 	Shards []uint64 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// floor is the commit timestamp of a write of these shards, which their later cutoffs must cover.
-	IsCommit      bool `protobuf:"varint,3,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
+	IsCommit bool `protobuf:"varint,3,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
+	// Respond only once the floor is durable.
+	WaitsForSync bool `protobuf:"varint,4,opt,name=waits_for_sync,json=waitsForSync,proto3" json:"waits_for_sync,omitempty"`
+	// The keys of a latest read.
+	ReadSpan      *tidemarkpb.Span `protobuf:"bytes,5,opt,name=read_span,json=readSpan,proto3" json:"read_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,12 +1036,29 @@ func (x *FloorRequest) GetIsCommit() bool {
 	return false
 }
 
-// FloorResponse follows the floor's sync. Its lists parallel the shards, or are empty if one replica cannot confirm the floor.
+func (x *FloorRequest) GetWaitsForSync() bool {
+	if x != nil {
+		return x.WaitsForSync
+	}
+	return false
+}
+
+func (x *FloorRequest) GetReadSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.ReadSpan
+	}
+	return nil
+}
+
+// FloorResponse has lists that parallel the shards. They are empty if the node's log has no space for the floor.
 type FloorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Equal for replicas with the same term and rejoins.
-	Checksums     []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
-	IsLeader      []bool   `protobuf:"varint,2,rep,packed,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// Equal for replicas with the same term and rejoins. Zero for one that does not count.
+	Checksums []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	IsLeader  []bool   `protobuf:"varint,2,rep,packed,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	IsDurable bool     `protobuf:"varint,3,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
+	// For read_span: the two results of Replica.GetReadBounds, for each leader only.
+	ReadBounds    []uint64 `protobuf:"fixed64,4,rep,packed,name=read_bounds,json=readBounds,proto3" json:"read_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1103,20 @@ func (x *FloorResponse) GetChecksums() []uint64 {
 func (x *FloorResponse) GetIsLeader() []bool {
 	if x != nil {
 		return x.IsLeader
+	}
+	return nil
+}
+
+func (x *FloorResponse) GetIsDurable() bool {
+	if x != nil {
+		return x.IsDurable
+	}
+	return false
+}
+
+func (x *FloorResponse) GetReadBounds() []uint64 {
+	if x != nil {
+		return x.ReadBounds
 	}
 	return nil
 }
@@ -1238,14 +1273,20 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
 	"\x0eVoterResponses\x12D\n" +
-	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"Y\n" +
+	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"\xaf\x01\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x06R\x05floor\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x1b\n" +
-	"\tis_commit\x18\x03 \x01(\bR\bisCommit\"J\n" +
+	"\tis_commit\x18\x03 \x01(\bR\bisCommit\x12$\n" +
+	"\x0ewaits_for_sync\x18\x04 \x01(\bR\fwaitsForSync\x12.\n" +
+	"\tread_span\x18\x05 \x01(\v2\x11.tidemark.v1.SpanR\breadSpan\"\x8a\x01\n" +
 	"\rFloorResponse\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x03(\bR\bisLeader\"`\n" +
+	"\tis_leader\x18\x02 \x03(\bR\bisLeader\x12\x1d\n" +
+	"\n" +
+	"is_durable\x18\x03 \x01(\bR\tisDurable\x12\x1f\n" +
+	"\vread_bounds\x18\x04 \x03(\x06R\n" +
+	"readBounds\"`\n" +
 	"\x05Probe\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_system\x18\x02 \x01(\bR\bisSystem\x12(\n" +
@@ -1328,12 +1369,13 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	15, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
 	0,  // 30: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
 	6,  // 31: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	23, // 32: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	16, // 32: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	23, // 33: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
