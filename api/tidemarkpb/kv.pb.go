@@ -2360,7 +2360,7 @@ type ShardDescriptor struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Increases with each split and membership change. Of two overlapping descriptors, the one
+	// Increases with each split, merge and membership change. Of two overlapping descriptors, the one
 	// with the higher generation is newer.
 	Generation          uint64               `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas            []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -2368,9 +2368,11 @@ type ShardDescriptor struct {
 	// Only the upgrade reads this: the recoveries, up to format version 5, of the shard and of the shards that it was split from, oldest first.
 	Lineage []*ShardRecovery `protobuf:"bytes,7,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// If splits at the bounds of holds have created the shard: the shard that they divided, as part of which the purge limit counts it.
-	HoldParentId  uint64 `protobuf:"varint,8,opt,name=hold_parent_id,json=holdParentId,proto3" json:"hold_parent_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldParentId uint64 `protobuf:"varint,8,opt,name=hold_parent_id,json=holdParentId,proto3" json:"hold_parent_id,omitempty"`
+	// The generation that the last merge gave the shard, or a shard that it was split from.
+	MergeGeneration uint64 `protobuf:"varint,9,opt,name=merge_generation,json=mergeGeneration,proto3" json:"merge_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardDescriptor) Reset() {
@@ -2455,6 +2457,13 @@ func (x *ShardDescriptor) GetLineage() []*ShardRecovery {
 func (x *ShardDescriptor) GetHoldParentId() uint64 {
 	if x != nil {
 		return x.HoldParentId
+	}
+	return 0
+}
+
+func (x *ShardDescriptor) GetMergeGeneration() uint64 {
+	if x != nil {
+		return x.MergeGeneration
 	}
 	return 0
 }
@@ -2993,7 +3002,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +
 	"\vreplaces_id\x18\x03 \x01(\x04R\n" +
-	"replacesId\"\xb5\x02\n" +
+	"replacesId\"\xe0\x02\n" +
 	"\x0fShardDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3004,7 +3013,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.tidemark.v1.ReplicaDescriptorR\breplicas\x122\n" +
 	"\x15next_replica_sequence\x18\x06 \x01(\rR\x13nextReplicaSequence\x124\n" +
 	"\alineage\x18\a \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\alineage\x12$\n" +
-	"\x0ehold_parent_id\x18\b \x01(\x04R\fholdParentId\"\xbf\x01\n" +
+	"\x0ehold_parent_id\x18\b \x01(\x04R\fholdParentId\x12)\n" +
+	"\x10merge_generation\x18\t \x01(\x04R\x0fmergeGeneration\"\xbf\x01\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_start\x18\x02 \x01(\fR\n" +

@@ -2045,6 +2045,11 @@ func (m *ShardDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeGeneration))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HoldParentId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldParentId))
 		i--
@@ -3251,6 +3256,9 @@ func (m *ShardDescriptor) SizeVT() (n int) {
 	}
 	if m.HoldParentId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldParentId))
+	}
+	if m.MergeGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8138,6 +8146,25 @@ func (m *ShardDescriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldParentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeGeneration", wireType)
+			}
+			m.MergeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13751,6 +13778,25 @@ func (m *ShardDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldParentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeGeneration", wireType)
+			}
+			m.MergeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,7 +27,13 @@ const (
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.
 // The fields of a message that only gated fields refer to need no entry.
-var GatedFields = map[string]Gate{}
+var GatedFields = map[string]Gate{
+	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
+	"tidemark.shard.v1.Metadata.merge":             ShardMerges,
+	"tidemark.shard.v1.Metadata.boundary":          ShardMerges,
+	"tidemark.shard.v1.Split.boundary":             ShardMerges,
+	"tidemark.v1.ShardDescriptor.merge_generation": ShardMerges,
+}
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
 // State.ClusterVersion. Peer messages and the node's files may follow Directory.GetClusterVersion.

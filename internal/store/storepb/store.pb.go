@@ -443,9 +443,11 @@ type VoterReport struct {
 	// The rejoins in the replica's checkpoint and log.
 	Rejoins []*shardpb.RejoinRecord `protobuf:"bytes,42,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// The highest RequestPolicy.roles_version that the replica has logged.
-	RolesVersion  *shardpb.SettingVersion `protobuf:"bytes,43,opt,name=roles_version,json=rolesVersion,proto3" json:"roles_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RolesVersion *shardpb.SettingVersion `protobuf:"bytes,43,opt,name=roles_version,json=rolesVersion,proto3" json:"roles_version,omitempty"`
+	// That of the replica's applied descriptor.
+	MergeGeneration uint64 `protobuf:"varint,60,opt,name=merge_generation,json=mergeGeneration,proto3" json:"merge_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -595,6 +597,13 @@ func (x *VoterReport) GetRolesVersion() *shardpb.SettingVersion {
 		return x.RolesVersion
 	}
 	return nil
+}
+
+func (x *VoterReport) GetMergeGeneration() uint64 {
+	if x != nil {
+		return x.MergeGeneration
+	}
+	return 0
 }
 
 // SkippedSplits is the payload of a log group. It has the disjoint spans that snapshots took from the node's replicas,
@@ -749,7 +758,7 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
-	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\x87\x05\n" +
+	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xb2\x05\n" +
 	"\vVoterReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -770,7 +779,8 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\vincarnation\x18( \x01(\x06R\vincarnation\x12)\n" +
 	"\x10rejoin_timestamp\x18) \x01(\x06R\x0frejoinTimestamp\x129\n" +
 	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x12F\n" +
-	"\rroles_version\x18+ \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\"H\n" +
+	"\rroles_version\x18+ \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\x12)\n" +
+	"\x10merge_generation\x18< \x01(\x04R\x0fmergeGeneration\"H\n" +
 	"\rSkippedSplits\x127\n" +
 	"\x06splits\x18\x01 \x03(\v2\x1f.tidemark.store.v1.SkippedSplitR\x06splits\"\xa5\x01\n" +
 	"\fSkippedSplit\x12\x1d\n" +

@@ -432,6 +432,13 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RolesVersion != nil {
 		if vtmsg, ok := interface{}(m.RolesVersion).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -911,6 +918,9 @@ func (m *VoterReport) SizeVT() (n int) {
 			l = proto.Size(m.RolesVersion)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MergeGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergeGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2281,6 +2291,25 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeGeneration", wireType)
+			}
+			m.MergeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3839,6 +3868,25 @@ func (m *VoterReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeGeneration", wireType)
+			}
+			m.MergeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -423,7 +423,7 @@ class ReplicaDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., role: _Optional[_Union[ReplicaRole, str]] = ..., replaces_id: _Optional[int] = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
-    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence", "lineage", "hold_parent_id")
+    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence", "lineage", "hold_parent_id", "merge_generation")
     ID_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -432,6 +432,7 @@ class ShardDescriptor(_message.Message):
     NEXT_REPLICA_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOLD_PARENT_ID_FIELD_NUMBER: _ClassVar[int]
+    MERGE_GENERATION_FIELD_NUMBER: _ClassVar[int]
     id: int
     start: bytes
     end: bytes
@@ -440,7 +441,8 @@ class ShardDescriptor(_message.Message):
     next_replica_sequence: int
     lineage: _containers.RepeatedCompositeFieldContainer[ShardRecovery]
     hold_parent_id: int
-    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ..., hold_parent_id: _Optional[int] = ...) -> None: ...
+    merge_generation: int
+    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ..., hold_parent_id: _Optional[int] = ..., merge_generation: _Optional[int] = ...) -> None: ...
 
 class ShardRecovery(_message.Message):
     __slots__ = ("epoch", "shard_start", "replaced_epochs", "kept_through", "unresolved_purges")
