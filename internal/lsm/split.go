@@ -21,6 +21,16 @@ const (
 // commit. The specs partition the tree's span, and the trees share its tables. The result starts
 // with the tree itself. No checkpoint may be in flight. After syscall.ENOSPC it may be called again.
 func (tree *Tree) Split(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Timestamp) ([]*Tree, error) {
+	view := tree.peekView()
+	for _, spec := range specs {
+		if view != nil && !view.span.ContainsSpan(spec.Span) {
+			return nil, fmt.Errorf("split shard %d: span %v is outside %v", tree.shardID, spec.Span, view.span)
+		}
+	}
+	return tree.replaceSpans(specs, gcThreshold, highestTimestamp)
+}
+
+func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Timestamp) ([]*Tree, error) {
 	engine := tree.engine
 	if len(specs) == 0 || specs[0].ShardID != tree.shardID {
 		return nil, fmt.Errorf("split shard %d: the first of %d specs must name it", tree.shardID, len(specs))
@@ -40,9 +50,6 @@ func (tree *Tree) Split(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Time
 
 	flushed := make([][]liveTable, len(specs))
 	for index, spec := range specs {
-		if !view.span.ContainsSpan(spec.Span) {
-			return nil, fmt.Errorf("split shard %d: span %v is outside %v", tree.shardID, spec.Span, view.span)
-		}
 		builder, tables, err := checkpoint.flushBuffers(view.version, spec.Span)
 		defer builder.releaseTable()
 		if err != nil {

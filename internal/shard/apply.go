@@ -119,7 +119,8 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, previ
 		commands = rest
 		timestamp := header.FirstTimestamp + hlc.Timestamp(index)
 		result := Result{Timestamp: timestamp}
-		if encoding != encodingPlainWrite || machine.mayBeReserved(timestamp) || !machine.applyPlainWrite(body, timestamp, results != nil, &result) {
+		if encoding != encodingPlainWrite || machine.mayBeReserved(timestamp) || machine.state.IsFrozen() ||
+			!machine.applyPlainWrite(body, timestamp, results != nil, &result) {
 			if decoder == nil {
 				decoder = new(commandDecoder)
 			}
@@ -149,6 +150,10 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	if referenced := getReferencedTimestamp(command); timestamp <= referenced {
 		return fmt.Errorf("%T has timestamp %d, expected one above %d", command.Kind, timestamp, referenced)
 	}
+	result.Error = machine.state.CheckFrozen(command)
+	if result.Error != nil {
+		return nil
+	}
 	switch kind := command.Kind.(type) {
 	case *shardpb.Command_Write:
 		if result.Error = machine.checkWriteTimestamp(kind.Write, timestamp); result.Error == nil {
@@ -174,6 +179,11 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	case *shardpb.Command_Split:
 		if result.Error = machine.checkSplit(kind.Split); result.Error == nil {
 			outcome.Children, err = machine.applySplit(kind.Split)
+		}
+	case *shardpb.Command_MergeStep:
+		result.Error = machine.state.CheckMergeStep(kind.MergeStep)
+		if result.Error == nil {
+			err = machine.applyMergeStep(kind.MergeStep, timestamp)
 		}
 	case *shardpb.Command_FinishSplit:
 		machine.state.applyFinishSplit(kind.FinishSplit)
@@ -208,6 +218,9 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Timestamp) {
 	state := &machine.state
 	state.RequestedGCThreshold = hlc.Timestamp(command.GetThreshold())
+	if state.IsCopying() {
+		return
+	}
 	threshold := min(state.RequestedGCThreshold, state.getGCLimit(timestamp))
 	if unresolved := state.GetUnresolvedWatermark(); unresolved >= state.readThreshold {
 		state.GCThreshold = max(state.GetReadThreshold(), min(threshold, unresolved))

@@ -12,6 +12,8 @@ const (
 	commandWriteField            = 1
 	commandPrepareField          = 2
 	commandLoadField             = 30
+	commandMergeStepField        = 60
+	mergeStepWatermarkField      = 7
 	preparePendingTimestampField = 5
 	loadFilterTimestampField     = 1
 )
@@ -52,6 +54,10 @@ func summarizeValues(commands []byte) valueSummary {
 			summary.lowerWatermark(field, preparePendingTimestampField)
 		} else if field := findField(body, commandLoadField); field != nil {
 			summary.lowerWatermark(field, loadFilterTimestampField)
+		} else if field := findField(body, commandMergeStepField); field != nil {
+			if step, _ := protowire.ConsumeBytes(field); findField(step, mergeStepWatermarkField) != nil {
+				summary.lowerWatermark(field, mergeStepWatermarkField)
+			}
 		}
 	}
 	return summary

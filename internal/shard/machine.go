@@ -49,6 +49,8 @@ type Machine struct {
 	reservations reservationIndex
 	// ownsRecords is set while state.Pending and state.Prepared share no array with a published State.
 	ownsRecords bool
+	// existingChildIDs are those of SetExistingChildren.
+	existingChildIDs []uint64
 	// tombstones are applied, but not yet in the tree. They are inserted together.
 	tombstones []tombstone.Tombstone
 }
@@ -218,7 +220,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
-		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
+		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds, Merge: metadata.Merge, Boundary: metadata.Boundary,
 	}
 	return state.indexRecords()
 }
@@ -234,7 +236,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
-		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs,
+		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, Merge: state.Merge, Boundary: state.Boundary,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -57,6 +57,10 @@ type State struct {
 	Rejoins Rejoins
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
+	// Merge is nil unless the shard takes part in one.
+	Merge *shardpb.Merge
+	// Boundary may be nil.
+	Boundary *shardpb.Boundary
 	// Seals holds the keys of the shard whose puts are refused.
 	Seals *sealset.Set
 	// SealRemovals cover the recent removals of seals, in the order of their starts.
