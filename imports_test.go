@@ -26,6 +26,7 @@ var layers = [][]string{
 	{"internal/load"},
 	{"internal/purge", "internal/access"},
 	{"internal/coordinator", "internal/directory"},
+	{"internal/merge"},
 	{"internal/store", "internal/placement"},
 	{"internal/replica"},
 	{"internal/recovery"},
