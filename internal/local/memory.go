@@ -12,13 +12,20 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// GetDefaultMemoryBytes returns half of the memory of the container, or else of the machine.
+// GetDefaultMemoryBytes returns half of the memory of the machine, or of its cgroup if that has less.
 func GetDefaultMemoryBytes() (int64, error) {
-	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return computeDefaultMemoryBytes(memlimit.FromSystem, memlimit.FromCgroup, os.DirFS("/"))
+}
+
+func computeDefaultMemoryBytes(getMachineBytes, getCgroupBytes memlimit.Provider, root fs.FS) (int64, error) {
+	totalBytes, err := memlimit.ApplyFallback(getMachineBytes, getCgroupBytes)()
 	if err != nil {
 		return 0, fmt.Errorf("read the machine's memory size for --memory: %w", err)
 	}
-	return int64(min(totalBytes, readMemoryHigh(os.DirFS("/"))) / 2), nil
+	if limitBytes, err := getCgroupBytes(); err == nil {
+		totalBytes = min(totalBytes, limitBytes)
+	}
+	return int64(min(totalBytes, readMemoryHigh(root)) / 2), nil
 }
 
 // readMemoryHigh returns the lowest memory.high of the process's cgroup and its ancestors. The kernel throttles the process

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/stretchr/testify/require"
 )
 
@@ -17,4 +18,19 @@ func TestMemoryHighIsTheLowestOfTheCgroupAndItsAncestors(t *testing.T) {
 		"sys/fs/cgroup/a/b/memory.high":   {Data: []byte("max\n")},
 		"sys/fs/cgroup/a/b/c/memory.high": {Data: []byte("2000\n")},
 	}))
+}
+
+func TestDefaultMemoryIsHalfOfTheLowerOfMachineAndCgroup(t *testing.T) {
+	for _, test := range []struct {
+		getCgroupBytes memlimit.Provider
+		expectedBytes  int64
+	}{
+		{memlimit.Limit(600), 300},
+		{memlimit.Limit(2250), 500},
+		{func() (uint64, error) { return 0, memlimit.ErrNoLimit }, 500},
+	} {
+		actualBytes, err := computeDefaultMemoryBytes(memlimit.Limit(1000), test.getCgroupBytes, fstest.MapFS{})
+		require.NoError(t, err)
+		require.Equal(t, test.expectedBytes, actualBytes)
+	}
 }
