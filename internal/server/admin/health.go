@@ -21,7 +21,7 @@ var healthMethods = guard.Methods{
 		IsRead: true,
 	},
 	grpc_health_v1.Health_Watch_FullMethodName: {
-		Level: security.LevelAuthenticated, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.CheapCallCount,
+		Level: security.LevelAuthenticated, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.UnqueuedCallCount,
 		IsRead: true,
 	},
 }
@@ -29,15 +29,22 @@ var healthMethods = guard.Methods{
 // healthService reports readiness through gRPC's standard health check, for every service name.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
-	server *Server
+	poller healthPoller
 }
 
 func (service *healthService) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	response := &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}
-	if service.server.CheckReadiness(ctx) != nil {
-		response.Status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	return &grpc_health_v1.HealthCheckResponse{Status: service.poller.getStatus(ctx)}, nil
+}
+
+func (service *healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	return service.poller.serveWatch(stream)
+}
+
+func (server *Server) getServingStatus(ctx context.Context) grpc_health_v1.HealthCheckResponse_ServingStatus {
+	if server.CheckReadiness(ctx) != nil {
+		return grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
-	return response, nil
+	return grpc_health_v1.HealthCheckResponse_SERVING
 }
 
 // CheckLiveness fails only if a restart could help: the loop has started and does not run callbacks.

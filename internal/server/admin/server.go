@@ -26,5 +26,5 @@ func (server *Server) RegisterServices() {
 	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
 	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
 	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
-	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{server: server})
+	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{poller: healthPoller{getStatus: server.getServingStatus}})
 }

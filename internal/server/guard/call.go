@@ -12,6 +12,9 @@ import (
 	"github.com/wilvane/tidemark/internal/security"
 )
 
+// streamOverheadBytes is the charge of an open stream: the stack of its handler, and gRPC's state.
+const streamOverheadBytes = 16 << 10
+
 // guardedCall is an authorized gRPC call. The handler of a streaming method gets it as its stream.
 type guardedCall struct {
 	grpc.ServerStream
@@ -21,7 +24,7 @@ type guardedCall struct {
 	guard      Method
 	// reservedBytes is the charge of a large unary request, until the handler or acquirePermit takes it.
 	reservedBytes int64
-	// isExtraStream is set if maxReceiveCount other streams of the connection were open when this one began.
+	// isExtraStream is set if the stream has none of the connection's maxReceiveCount slots.
 	isExtraStream bool
 }
 
@@ -154,9 +157,13 @@ func (call *guardedCall) serveStream(implementation any, handle grpc.StreamHandl
 	if call.guard.MaxUserCallCount != AdmittedPerRequest {
 		charge := &callCharge{release: func() {}}
 		defer charge.addReference()()
-		if err := call.acquirePermit(charge, nil, RequestOverheadBytes); err != nil {
+		if err := call.acquirePermit(charge, nil, streamOverheadBytes); err != nil {
 			return err
 		}
+	}
+	if call.guard.MaxUserCallCount == UnqueuedCallCount { // It would keep a slot from the connection's data streams.
+		call.isExtraStream = true
+		return handle(implementation, call)
 	}
 	select {
 	case call.connection.streamReceives <- struct{}{}:

@@ -3,6 +3,8 @@
 package guard
 
 import (
+	"math"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
 )
@@ -51,6 +53,8 @@ const (
 	CheapCallCount     = 64
 	// ChunkCallCount keeps a shard busy with the chunks of one import.
 	ChunkCallCount = 8
+	// UnqueuedCallCount is for calls that never end, behind which another would wait forever. Only their memory is limited.
+	UnqueuedCallCount = math.MaxInt32
 )
 
 // Scope is what a call may wait for.
