@@ -26,20 +26,21 @@ type kubernetesContainer struct {
 	Readiness kubernetesProbe `yaml:"readinessProbe"`
 }
 
-func readStatefulSet(t *testing.T) (container kubernetesContainer, podCount int) {
+type statefulSetSpec struct {
+	Replicas       int
+	UpdateStrategy struct{ Type string } `yaml:"updateStrategy"`
+	Template       struct {
+		Spec struct{ Containers []kubernetesContainer }
+	}
+}
+
+func readStatefulSet(t *testing.T) statefulSetSpec {
 	content, err := os.ReadFile("packaging/kubernetes.yaml")
 	require.NoError(t, err)
-	var statefulSet struct {
-		Spec struct {
-			Replicas int
-			Template struct {
-				Spec struct{ Containers []kubernetesContainer }
-			}
-		}
-	}
+	var statefulSet struct{ Spec statefulSetSpec }
 	documents := strings.Split(string(content), "\n---\n")
 	require.NoError(t, yaml.Unmarshal([]byte(documents[len(documents)-1]), &statefulSet))
-	return statefulSet.Spec.Template.Spec.Containers[0], statefulSet.Spec.Replicas
+	return statefulSet.Spec
 }
 
 // Each pod is a process, whose DNS name and mount paths are replaced by a loopback port and temporary directories.
@@ -47,7 +48,8 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not on PATH, so the probes were not tested")
 	}
-	container, podCount := readStatefulSet(t)
+	spec := readStatefulSet(t)
+	container, podCount := spec.Template.Spec.Containers[0], spec.Replicas
 	binary, certsDirectory := filepath.Join(t.TempDir(), "tidemark"), t.TempDir()
 	runCommand := func(arguments ...string) (string, error) {
 		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
@@ -103,4 +105,8 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 	for index := range podCount {
 		waitForProbe(index, container.Readiness)
 	}
+}
+
+func TestStatefulSetReplacesOnlyDeletedPods(t *testing.T) {
+	require.Equal(t, "OnDelete", readStatefulSet(t).UpdateStrategy.Type)
 }

@@ -29,3 +29,11 @@ func TestReleaseBinaryHasNoFaultInjection(t *testing.T) {
 	require.Empty(t, findFaultPackages(t, "./cmd/tidemark"))
 	require.Contains(t, findFaultPackages(t, "./cmd/tidemark-chaos"), "internal/chaos")
 }
+
+// systemd reads the setting only in the section [Unit].
+func TestSystemdUnitHasNoStartLimit(t *testing.T) {
+	content, err := os.ReadFile("packaging/tidemark.service")
+	require.NoError(t, err)
+	unitSection, _, _ := strings.Cut(string(content), "[Service]")
+	require.Contains(t, unitSection, "\nStartLimitIntervalSec=0\n")
+}

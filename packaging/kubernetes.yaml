@@ -24,6 +24,8 @@ spec:
   replicas: 5
   # The first five create the cluster together, so none may wait for another to be ready.
   podManagementPolicy: Parallel
+  # With Parallel, a rolling update deletes a pod even while others are down, and ignores the disruption budget.
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app.kubernetes.io/name: tidemark}}
   template:
     metadata:
