@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -18,8 +19,6 @@ const (
 	// magic begins every peer connection, before TLS. No HTTP request or TLS record begins with
 	// its first byte.
 	magic = "\xf7TIDEMK"
-	// ProtocolVersion is the only version of the peer protocol that this build speaks.
-	ProtocolVersion = 6
 
 	// tlsRecordPrefix is the start of a TLS handshake, read as hello.MinVersion.
 	tlsRecordPrefix = 0x0316
@@ -44,6 +43,8 @@ type handshake struct {
 	stream  io.ReadWriter // The socket, or TLS on top of it.
 	peer    hello
 	address string
+	// protocolVersion is the highest that both nodes speak.
+	protocolVersion uint32
 	// dialer is the node that opened the connection.
 	dialer identity.NodeID
 	// startTime is a monotonic time at or after which the peer's process was alive.
@@ -112,13 +113,15 @@ func (network *TCP) runHandshake(connection net.Conn, exchange func(*handshake) 
 		}
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
+	network.options.Logger.Debug("completed a handshake", "node", result.peer.NodeID, "protocol_version", result.protocolVersion)
 	return result, result.socket.Detach()
 }
 
 // exchangeHellos sends before it checks, so that both sides can report a mismatch.
 func (network *TCP) exchangeHellos(result *handshake) error {
 	options := &network.options
-	own := hello{ProtocolVersion, ProtocolVersion, options.ClusterID, options.NodeID, options.BootID, uint16(len(options.Address))}
+	versions := cmp.Or(options.versions, GetSupportedVersions())
+	own := hello{uint16(versions.Min), uint16(versions.Max), options.ClusterID, options.NodeID, options.BootID, uint16(len(options.Address))}
 	encoded, err := binary.Append(nil, binary.LittleEndian, own)
 	if err != nil {
 		return err
@@ -130,11 +133,12 @@ func (network *TCP) exchangeHellos(result *handshake) error {
 	if err := binary.Read(result.stream, binary.LittleEndian, peer); err != nil {
 		return fmt.Errorf("read hello (both nodes must use TLS, or neither): %w", err)
 	}
+	result.protocolVersion, err = versions.NegotiateVersion(VersionRange{uint32(peer.MinVersion), uint32(peer.MaxVersion)})
 	switch {
 	case peer.MinVersion == tlsRecordPrefix:
 		return errUnexpectedTLS
-	case peer.MinVersion > ProtocolVersion || peer.MaxVersion < ProtocolVersion:
-		return NewVersionError(uint32(peer.MaxVersion))
+	case err != nil:
+		return err
 	case peer.ClusterID != options.ClusterID:
 		return fmt.Errorf("peer belongs to another cluster: expected %016x, actual %016x", options.ClusterID, peer.ClusterID)
 	case peer.NodeID == 0 || peer.BootID == 0:
@@ -161,12 +165,6 @@ func readMagic(connection net.Conn) error {
 		return fmt.Errorf("expected prefix %q, actual %q", magic, prefix)
 	}
 	return nil
-}
-
-// NewVersionError describes a node that speaks otherVersion of the protocol. Either node may log it.
-func NewVersionError(otherVersion uint32) error {
-	return fmt.Errorf("nodes with the protocol versions %d and %d cannot run together: stop all nodes, then start all with the newer release",
-		max(otherVersion, 1), ProtocolVersion)
 }
 
 // ReadCallerAddress returns the address that the dialer of a peer connection advertises, for a node

@@ -50,6 +50,8 @@ type TCPOptions struct {
 	MaxQueueBytes int
 	// Logger may be nil.
 	Logger *slog.Logger
+	// versions replaces GetSupportedVersions in tests.
+	versions VersionRange
 }
 
 // Stats describes a TCP transport. Byte counts include framing and TLS.

@@ -1,6 +1,7 @@
 package formation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +53,8 @@ type formationService struct {
 
 func (service *formationService) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
 	server := service.server
-	if request.ProtocolVersion != transport.ProtocolVersion {
-		return nil, status.Error(codes.FailedPrecondition, transport.NewVersionError(request.ProtocolVersion).Error())
+	if err := checkProtocolVersions(request.MinProtocolVersion, request.ProtocolVersion); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if request.StoresToken {
 		if err := server.storeToken(); err != nil {
@@ -63,7 +64,8 @@ func (service *formationService) Probe(ctx context.Context, request *pb.ProbeReq
 	stored := server.identity.Load()
 	response := &pb.ProbeResponse{
 		Token: stored.Token, Address: server.AdvertiseAddress, Zone: server.Zone, JoinAddresses: server.options.JoinAddresses,
-		ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID), ProtocolVersion: transport.ProtocolVersion,
+		ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID), MaxVersion: server.options.MaxVersion,
+		MinProtocolVersion: transport.MinProtocolVersion, ProtocolVersion: transport.ProtocolVersion,
 	}
 	if stored.ClusterID == 0 {
 		if request.MemberAddress != "" {
@@ -77,6 +79,12 @@ func (service *formationService) Probe(ctx context.Context, request *pb.ProbeReq
 		response.IsSuccessor, _ = backend.ReadOnLoop(ctx, server.Loop, server.Node.Directory.IsSynced)
 	}
 	return response, nil
+}
+
+// checkProtocolVersions fails unless this node speaks a version of another node's range. minVersion is zero if that has only one.
+func checkProtocolVersions(minVersion, maxVersion uint32) error {
+	_, err := transport.GetSupportedVersions().NegotiateVersion(transport.VersionRange{Min: cmp.Or(minVersion, maxVersion), Max: maxVersion})
+	return err
 }
 
 func (service *formationService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
@@ -116,7 +124,7 @@ func callFormation[T any](ctx context.Context, credentials *security.NodeCredent
 
 // probeAddresses adds this node's version and membership to request, and sends it to each address.
 func (server *Server) probeAddresses(ctx context.Context, addresses []string, request *pb.ProbeRequest) []probeResult {
-	request.ProtocolVersion = transport.ProtocolVersion
+	request.MinProtocolVersion, request.ProtocolVersion = transport.MinProtocolVersion, transport.ProtocolVersion
 	if server.identity.Load().ClusterID != 0 {
 		request.MemberAddress = server.AdvertiseAddress
 	}
@@ -128,8 +136,11 @@ func (server *Server) probeAddresses(ctx context.Context, addresses []string, re
 				func(ctx context.Context, client pb.FormationClient) (*pb.ProbeResponse, error) {
 					return client.Probe(ctx, request)
 				})
-			if err == nil && response.ProtocolVersion != transport.ProtocolVersion {
-				response, err = nil, transport.NewVersionError(response.ProtocolVersion)
+			if err == nil {
+				err = checkProtocolVersions(response.MinProtocolVersion, response.ProtocolVersion)
+			}
+			if err != nil {
+				response = nil
 			}
 			results[index] = probeResult{address, response, err}
 		})
