@@ -10,6 +10,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/version/schema"
 )
 
 // The file is a sequence of frames, each written by one write and one sync:
@@ -24,7 +26,10 @@ const (
 	frameHeaderBytes = 32
 )
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	editSchema    = schema.New(new(manifestpb.Edit).ProtoReflect().Descriptor(), version.GatedFields)
+)
 
 // framePosition is where a frame starts. The zero value is the start of the file.
 type framePosition struct {
@@ -151,6 +156,9 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 }
 
 func (set checkpointSet) applyPayload(payload []byte, removals removalSet, contents *fileContents) error {
+	if err := editSchema.CheckFields(payload, version.GetMaxClusterVersion()); err != nil {
+		return err
+	}
 	var edit manifestpb.Edit
 	if err := edit.UnmarshalVT(payload); err != nil {
 		return err

@@ -76,6 +76,7 @@ func (manager *Manager) observePolicy(value []byte) {
 	if policy.Version == 0 {
 		return
 	}
+	pb.DiscardUnknownFields(policy.ProtoReflect()) // Format versions 1 and 2 stored those of a client's hold, and no leader logs one.
 	retention, flags := getPolicyRetention(policy), Retention{options.History, options.ErasureDeadline}
 	if retention != getPolicyRetention(manager.policy) && retention != flags {
 		options.Logger.Warn("the cluster keeps its --history and --erasure-deadline until more than half of the nodes have this node's",
