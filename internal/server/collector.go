@@ -106,8 +106,8 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 
 func (server *Server) sampleNode() nodeSample {
 	node, ownID := server.Node, server.GetIdentity().NodeID
-	sample := nodeSample{status: server.admin.DescribeReplicas(), erasedThrough: server.admin.ExcludeGivenUpPurges(node.Purges.GetUnheldWatermark()),
-		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
+	sample := nodeSample{status: server.admin.DescribeReplicas(), erasedThrough: server.admin.ExcludeGivenUpPurges(node.Purges.Receipts.GetUnheldWatermark()),
+		holdCount: len(node.Purges.Holds.ListHolds()), erasureDeadline: node.Purges.Holds.GetRetention().ErasureDeadline,
 		now: server.Clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
 	for _, replica := range sample.status.Replicas {
