@@ -20,6 +20,7 @@ import (
 //
 // The log holds the spans, so the witness covers them, and the use of a key precedes every vote of the child that used it.
 type skippedSplit struct {
+	isSystem  bool
 	replicaID identity.ReplicaID
 	span      keyspan.Span
 	parent    rejoin.SkippedSplit
@@ -43,9 +44,9 @@ func (registry *Registry) getPayloadKey() raftlog.GroupKey {
 	return raftlog.GroupKey{ReplicaID: identity.MakeReplicaID(0, registry.nodeID)}
 }
 
-// LoadSplits reads the splits from the log, without the keys of dataShards, which are those of the manifest.
-func (registry *Registry) LoadSplits(dataShards []lsm.TreeSpec) error {
-	if len(dataShards) == 0 {
+// LoadSplits reads the splits from the log, without the keys of shards, which are those of the manifest.
+func (registry *Registry) LoadSplits(shards []lsm.TreeSpec) error {
+	if len(shards) == 0 {
 		return nil // The node may have been removed and reported as erased, which only the directory can tell.
 	}
 	payload, isVerified := registry.log.OpenPayload(registry.getPayloadKey())
@@ -57,10 +58,10 @@ func (registry *Registry) LoadSplits(dataShards []lsm.TreeSpec) error {
 		id := identity.ReplicaID(split.ReplicaId)
 		record := rejoin.Record{IsIntact: split.IsIntact && isVerified, RejoinTimestamp: hlc.Timestamp(split.RejoinTimestamp)}
 		span := keyspan.Span{Start: split.Span.GetStart(), End: split.Span.GetEnd()}
-		registry.splits = append(registry.splits, skippedSplit{id, span, rejoin.RestoreSkippedSplit(id, record)})
+		registry.splits = append(registry.splits, skippedSplit{split.IsSystem, id, span, rejoin.RestoreSkippedSplit(id, record)})
 	}
 	// A crash can precede the parent's manifest record, or follow the child's.
-	for _, local := range dataShards {
+	for _, local := range shards {
 		registry.RemoveKeys(local)
 	}
 	return nil
@@ -73,7 +74,7 @@ func (registry *Registry) saveSplits() {
 		record := skipped.parent.GetRecord()
 		stored.Splits = append(stored.Splits, &storepb.SkippedSplit{
 			ReplicaId: uint64(skipped.replicaID), Span: &storepb.KeySpan{Start: skipped.span.Start, End: skipped.span.End},
-			IsIntact: record.IsIntact, RejoinTimestamp: uint64(record.RejoinTimestamp),
+			IsSystem: skipped.isSystem, IsIntact: record.IsIntact, RejoinTimestamp: uint64(record.RejoinTimestamp),
 		})
 	}
 	payload, _ := stored.MarshalVT() // No field can fail.
@@ -88,7 +89,7 @@ func (registry *Registry) RecordSkippedSplit(previous *replica.Replica, span key
 		return
 	}
 	lost := keyspan.Span{Start: span.End, End: previous.GetMachine().GetState().Descriptor.End}
-	registry.splits = append(registry.splits, skippedSplit{previous.GetID(), lost, previous.SkipSplit()})
+	registry.splits = append(registry.splits, skippedSplit{previous.GetShardID().IsSystem(), previous.GetID(), lost, previous.SkipSplit()})
 	registry.saveSplits()
 	registry.log.Sync(done)
 }
@@ -96,15 +97,23 @@ func (registry *Registry) RecordSkippedSplit(previous *replica.Replica, span key
 // RemoveKeys removes the keys of local from the skipped splits, so that each key is used once. Otherwise an older, wider child
 // would split off this one again, after it has voted and moved away.
 func (registry *Registry) RemoveKeys(local lsm.TreeSpec) {
-	isUsed := func(skipped skippedSplit) bool { return skipped.span.Overlaps(local.Span) }
-	if local.ShardID == identity.DirectoryShardID || !slices.ContainsFunc(registry.splits, isUsed) {
+	isUsed := func(skipped skippedSplit) bool {
+		return skipped.isSystem == local.ShardID.IsSystem() && skipped.span.Overlaps(local.Span)
+	}
+	if !slices.ContainsFunc(registry.splits, isUsed) {
 		return
 	}
 	var remaining []skippedSplit
 	for _, skipped := range registry.splits {
+		if !isUsed(skipped) {
+			remaining = append(remaining, skipped)
+			continue
+		}
 		for _, outside := range local.Span.ListKeysOutside() {
 			if skipped.span.Overlaps(outside) {
-				remaining = append(remaining, skippedSplit{skipped.replicaID, skipped.span.Intersect(outside), skipped.parent})
+				part := skipped
+				part.span = skipped.span.Intersect(outside)
+				remaining = append(remaining, part)
 			}
 		}
 	}
@@ -115,7 +124,7 @@ func (registry *Registry) RemoveKeys(local lsm.TreeSpec) {
 // findSkippedSplit returns the skipped split that has the keys of child, or nil.
 func (registry *Registry) findSkippedSplit(child lsm.TreeSpec) *skippedSplit {
 	for index, skipped := range registry.splits {
-		if child.ShardID != identity.DirectoryShardID && skipped.replicaID == child.ReplicaID && skipped.span.ContainsSpan(child.Span) {
+		if skipped.isSystem == child.ShardID.IsSystem() && skipped.replicaID == child.ReplicaID && skipped.span.ContainsSpan(child.Span) {
 			return &registry.splits[index]
 		}
 	}

@@ -659,8 +659,10 @@ type SkippedSplit struct {
 	// The parent's rejoin record before the snapshot. is_intact counts only with the verified flag of the group.
 	IsIntact        bool   `protobuf:"varint,3,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	RejoinTimestamp uint64 `protobuf:"fixed64,4,opt,name=rejoin_timestamp,json=rejoinTimestamp,proto3" json:"rejoin_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// span is in the system key space.
+	IsSystem      bool `protobuf:"varint,5,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SkippedSplit) Reset() {
@@ -719,6 +721,13 @@ func (x *SkippedSplit) GetRejoinTimestamp() uint64 {
 		return x.RejoinTimestamp
 	}
 	return 0
+}
+
+func (x *SkippedSplit) GetIsSystem() bool {
+	if x != nil {
+		return x.IsSystem
+	}
+	return false
 }
 
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
@@ -782,13 +791,14 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\rroles_version\x18+ \x01(\v2!.tidemark.shard.v1.SettingVersionR\frolesVersion\x12)\n" +
 	"\x10merge_generation\x18< \x01(\x04R\x0fmergeGeneration\"H\n" +
 	"\rSkippedSplits\x127\n" +
-	"\x06splits\x18\x01 \x03(\v2\x1f.tidemark.store.v1.SkippedSplitR\x06splits\"\xa5\x01\n" +
+	"\x06splits\x18\x01 \x03(\v2\x1f.tidemark.store.v1.SkippedSplitR\x06splits\"\xc2\x01\n" +
 	"\fSkippedSplit\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
 	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.store.v1.KeySpanR\x04span\x12\x1b\n" +
 	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12)\n" +
-	"\x10rejoin_timestamp\x18\x04 \x01(\x06R\x0frejoinTimestampB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\x10rejoin_timestamp\x18\x04 \x01(\x06R\x0frejoinTimestamp\x12\x1b\n" +
+	"\tis_system\x18\x05 \x01(\bR\bisSystemB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
