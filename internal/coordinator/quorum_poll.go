@@ -17,6 +17,9 @@ import (
 // leaderPollInterval is how often the voters are asked again while their leader has not confirmed a floor.
 const leaderPollInterval = 10 * time.Millisecond
 
+// lazyVoterDelay is how long a shard's leader polls only itself and its prompt followers.
+const lazyVoterDelay = 10 * time.Millisecond
+
 // quorumPoll collects the reports of a quorum of the shard that holds key. Reports count together
 // only under one descriptor; a newer one starts a new round.
 type quorumPoll struct {
@@ -53,10 +56,22 @@ func (poll *quorumPoll) start() {
 		return
 	}
 	round.answered = make([]*storepb.VoterReport, 0, len(round.route.Shard.Replicas))
+	var lazyVoters []identity.ReplicaID
 	for _, voter := range round.route.Shard.Replicas {
-		if voter.IsVoter() {
-			poll.askVoter(round, voter.GetReplicaID(), 0, nil)
+		switch id := voter.GetReplicaID(); {
+		case !voter.IsVoter():
+		case poll.call.job.coordinator.options.Store.IsLazyFollower(round.route.Shard.GetShardID(), id):
+			lazyVoters = append(lazyVoters, id)
+		default:
+			poll.askVoter(round, id, 0, nil)
 		}
+	}
+	if len(lazyVoters) > 0 {
+		poll.scheduleInRound(round, lazyVoterDelay, func() {
+			for _, id := range lazyVoters {
+				poll.askVoter(round, id, 0, nil)
+			}
+		})
 	}
 }
 

@@ -113,18 +113,17 @@ type Stats struct {
 type Host struct {
 	HostOptions
 	// Stages measures the requests of all replicas.
-	Stages    *stagetrace.Recorder
-	stats     Stats
-	floor     floorState
-	encoder   encoder
-	decoder   decoder
-	latencies flow.Latencies
-	confirmer *confirmer
-	// leadersBySuccessor has, for each peer, the leaders whose first successor it is.
-	leadersBySuccessor map[identity.NodeID][]*Replica
-	batchingLeaders    replicaQueue
-	lazyLeaders        replicaQueue
-	backlog            flow.BacklogLimiter
+	Stages          *stagetrace.Recorder
+	stats           Stats
+	floor           floorState
+	encoder         encoder
+	decoder         decoder
+	peers           flow.Peers
+	confirmer       *confirmer
+	peersByNode     map[identity.NodeID]*peer
+	batchingLeaders replicaQueue
+	lazyLeaders     replicaQueue
+	backlog         flow.BacklogLimiter
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
@@ -180,9 +179,8 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options, latencies: flow.NewLatencies()}
+	host := &Host{HostOptions: options, peers: flow.NewPeers(options.Node), peersByNode: map[identity.NodeID]*peer{}}
 	host.Stages = stagetrace.NewRecorder(options.Loop.GetMonotonicTime)
-	host.leadersBySuccessor = make(map[identity.NodeID][]*Replica)
 	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128

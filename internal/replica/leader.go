@@ -45,7 +45,10 @@ type leadership struct {
 	isUrgent bool
 	// isPrefetching is set while a task reads entries for a follower.
 	isPrefetching bool
-	// hasLazyFollowers is set while the leader's neighbors are enough for a majority.
+	// preferredFollowers are the healthy voters, in the order of flow.SortByPreference at peersVersion.
+	preferredFollowers []*follower
+	peersVersion       uint64
+	// hasLazyFollowers is set while the prompt followers are enough for a majority.
 	hasLazyFollowers bool
 	hedge            flow.Hedge
 
@@ -53,8 +56,9 @@ type leadership struct {
 	nextTransferTime time.Duration
 	// nextSpaceQueryTime is when the followers' diskFlags become too old for a transfer.
 	nextSpaceQueryTime time.Duration
-	// firstSuccessor is the key of this replica in Host.leadersBySuccessor, unless it is zero.
-	firstSuccessor identity.NodeID
+	// The leadership is firstSuccessor.succeededLeaders[successorIndex], unless firstSuccessor is nil.
+	firstSuccessor *peer
+	successorIndex int
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
 	tickCommitIndex uint64
 	commitTime      time.Duration
@@ -83,8 +87,11 @@ type follower struct {
 	// liveTime is the last tick at which its node was live.
 	liveTime     time.Duration
 	confirmation readindex.Follower
-	peer         *readindex.Peer
-	isNeighbor   bool
+	peer         *peer
+	// isPrompt is set on the neighbors, and on the followers that stand in for them.
+	isNeighbor, isPrompt bool
+	// isCounted is set while the follower is a part of its peer's count of voters.
+	isCounted bool
 	// The eager append that ended at sampleIndex, unless that is zero, was sent at sampleTime.
 	sampleIndex uint64
 	sampleTime  time.Duration
@@ -121,8 +128,9 @@ func (replica *Replica) stopLeading() {
 		return
 	}
 	replica.leadership, replica.election.rank = nil, unrankedRank
+	leadership.countVoters(false)
 	leadership.releaseSuccessor()
-	replica.host.balanceSuccessors(leadership)
+	leadership.balanceSuccessors()
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
 	if replica.raft.GetTerm() == leadership.term {
 		replica.broadcastMessage(Message{Kind: KindNotLeader, Term: leadership.term})
@@ -138,6 +146,7 @@ func (replica *Replica) stopLeading() {
 func (leadership *leadership) updateFollowers() {
 	replica := leadership.replica
 	peers, now := replica.state.Descriptor.Replicas, replica.host.Loop.GetMonotonicTime()
+	leadership.countVoters(false)
 	var followers []*follower
 	storage := make([]follower, len(peers)) // Adjacent followers take fewer cache misses.
 	for position, peer := range peers {
@@ -146,14 +155,16 @@ func (leadership *leadership) updateFollowers() {
 			continue
 		}
 		*updated = *cmp.Or(leadership.findFollower(id), &follower{ID: id, progressTime: now, liveTime: now})
-		updated.peer = replica.host.confirmer.getPeer(id.GetNode())
+		updated.peer = replica.host.getPeer(id.GetNode())
 		// Raft has no erased voter, which gets no appends.
 		updated.Progress = cmp.Or(replica.raft.FindProgress(id), &raft.Progress{Member: raft.Member{ID: id}, State: raft.AwaitingSnapshot})
 		followers = append(followers, updated)
 	}
 	leadership.followers = followers
 	leadership.isMoving = slices.ContainsFunc(peers, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter })
+	leadership.countVoters(true)
 	leadership.chooseNeighbors()
+	leadership.rankSuccessors()
 }
 
 func (leadership *leadership) recordFollowerResponse(message *Message) {
@@ -168,7 +179,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()
 		if follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
-			leadership.replica.host.latencies.RecordLatency(follower.ID.GetNode(), follower.progressTime-follower.sampleTime)
+			leadership.replica.host.peers.RecordLatency(&follower.peer.Peer, follower.progressTime-follower.sampleTime)
 			follower.sampleIndex = 0
 		}
 	}
@@ -214,6 +225,7 @@ func (leadership *leadership) handleFollowerEvent(id identity.ReplicaID, event l
 		return
 	}
 	leadership.chooseNeighbors()
+	leadership.rankSuccessors()
 	switch event {
 	case liveness.EventDown:
 		replica.raft.ReportUnreachable(follower.Progress)
@@ -237,7 +249,7 @@ func (leadership *leadership) tickLeader(now time.Duration) {
 		if isLive {
 			follower.liveTime = now
 			if follower.sampleIndex != 0 {
-				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-follower.sampleTime)
+				replica.host.peers.RecordOverdue(&follower.peer.Peer, now-follower.sampleTime)
 			}
 		}
 		if isCurrent || !isLive {

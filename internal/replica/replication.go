@@ -17,37 +17,70 @@ const (
 	hedgeCheckInterval = 10 * time.Millisecond
 )
 
-// chooseNeighbors follows a change of the followers, or of their health.
-func (leadership *leadership) chooseNeighbors() {
-	replica := leadership.replica
-	var healthyNodes []identity.NodeID
+// countVoters adds the voting followers to their peers' counts if isLeading, and otherwise removes them.
+func (leadership *leadership) countVoters(isLeading bool) {
+	peers := &leadership.replica.host.peers
 	for _, follower := range leadership.followers {
-		if node := follower.ID.GetNode(); follower.Sets != raft.Learner && replica.isLive(follower.ID) &&
-			!replica.host.Liveness.IsDegraded(node) {
-			healthyNodes = append(healthyNodes, node)
+		if follower.isCounted {
+			peers.CountVoter(&follower.peer.Peer, -1)
+		}
+		follower.isCounted = isLeading && follower.Sets != raft.Learner
+		if follower.isCounted {
+			peers.CountVoter(&follower.peer.Peer, 1)
 		}
 	}
-	neighbors := flow.FindNeighbors(replica.host.Node, healthyNodes)
-	for _, follower := range leadership.followers {
-		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
-	}
-	leadership.rankSuccessors()
 }
 
-// chooseEagerFollowers decides, for one cycle, whether the neighbors are enough.
+// chooseNeighbors follows a change of the followers, of their health, or of the node's leaderships.
+func (leadership *leadership) chooseNeighbors() (isChanged bool) {
+	replica, preferred := leadership.replica, leadership.preferredFollowers[:0]
+	for _, follower := range leadership.followers {
+		if follower.Sets != raft.Learner && replica.isLive(follower.ID) && !replica.host.Liveness.IsDegraded(follower.ID.GetNode()) {
+			preferred = append(preferred, follower)
+		}
+	}
+	flow.SortByPreference(&replica.host.peers, preferred, func(follower *follower) *flow.Peer { return &follower.peer.Peer })
+	leadership.preferredFollowers, leadership.peersVersion = preferred, replica.host.peers.GetVersion()
+	for _, follower := range leadership.followers {
+		isNeighbor := slices.Contains(preferred[:min(len(preferred), flow.NeighborCount)], follower)
+		isChanged = isChanged || isNeighbor != follower.isNeighbor
+		follower.isNeighbor, follower.isPrompt = isNeighbor, isNeighbor || follower.isPrompt
+	}
+	return isChanged
+}
+
+// chooseEagerFollowers selects, for one cycle, the fewest preferred followers that include a responsive quorum.
 func (leadership *leadership) chooseEagerFollowers() {
 	replica := leadership.replica
-	commitIndex := replica.raft.GetCommitIndex()
-	isSteady := leadership.isReady && !leadership.isUrgent && replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex &&
-		replica.raft.GetTransferTarget() == 0 && !leadership.hedge.IsActive(replica.host.Loop.GetMonotonicTime())
-	leadership.hasLazyFollowers = isSteady && leadership.hasQuorumOf(func(follower *follower) bool {
-		return follower.isNeighbor && follower.isVerified && follower.MatchIndex+maxEagerLagEntries >= commitIndex &&
-			!replica.host.latencies.IsSlow(follower.ID.GetNode())
-	})
+	peers, commitIndex := &replica.host.peers, replica.raft.GetCommitIndex()
+	if leadership.peersVersion != peers.GetVersion() && leadership.chooseNeighbors() {
+		leadership.rankSuccessors()
+	}
+	for _, follower := range leadership.followers {
+		follower.isPrompt = follower.isNeighbor
+	}
+	isResponsive := func(follower *follower) bool {
+		return follower.isPrompt && follower.isVerified && follower.MatchIndex+maxEagerLagEntries >= commitIndex &&
+			follower.diskFlags == 0 && !peers.IsSlow(&follower.peer.Peer)
+	}
+	hasQuorum := leadership.hasQuorumOf(isResponsive)
+	for index := flow.NeighborCount; !hasQuorum && index < len(leadership.preferredFollowers); index++ {
+		leadership.preferredFollowers[index].isPrompt = true
+		hasQuorum = leadership.hasQuorumOf(isResponsive)
+	}
+	leadership.hasLazyFollowers = hasQuorum && leadership.isReady && !leadership.isUrgent &&
+		replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex && replica.raft.GetTransferTarget() == 0 &&
+		!leadership.hedge.IsActive(replica.host.Loop.GetMonotonicTime())
 }
 
 func (leadership *leadership) isEager(follower *follower) bool {
-	return !leadership.hasLazyFollowers || follower.isNeighbor || !follower.isVerified
+	return !leadership.hasLazyFollowers || follower.isPrompt || !follower.isVerified
+}
+
+// IsLazyFollower reports whether this replica leads, and has a responsive quorum without the replica id.
+func (replica *Replica) IsLazyFollower(id identity.ReplicaID) bool {
+	follower := replica.leadership.findFollower(id)
+	return follower != nil && !replica.leadership.isEager(follower)
 }
 
 // isKeepingUp reports whether follower lacks only entries that it could get within a round trip.
@@ -156,7 +189,7 @@ func checkHedge(replica *Replica) {
 	if leadership == nil {
 		return
 	}
-	now, limit := replica.host.Loop.GetMonotonicTime(), replica.host.latencies.GetLimit()
+	now, limit := replica.host.Loop.GetMonotonicTime(), replica.host.peers.GetLatencyLimit()
 	commitIndex, lastIndex := replica.raft.GetCommitIndex(), replica.raft.GetLastIndex()
 	switch {
 	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit,

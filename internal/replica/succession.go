@@ -8,11 +8,13 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
+// maxRebalancedLeaderCount is how many leaderships of each peer balanceSuccessors examines.
+const maxRebalancedLeaderCount = 8
+
 // rankSuccessors orders the followers for the election after a failure. The neighbors come first, because the others
 // may lack entries. The first is the one that is first in fewer of this node's shards, which spreads their load.
 func (leadership *leadership) rankSuccessors() {
 	replica := leadership.replica
-	leaders := replica.host.leadersBySuccessor
 	leadership.releaseSuccessor()
 	getClass := func(follower *follower) int {
 		switch {
@@ -21,7 +23,7 @@ func (leadership *leadership) rankSuccessors() {
 		case !follower.isNeighbor:
 			return math.MaxInt - 1
 		}
-		return len(leaders[follower.ID.GetNode()])
+		return len(follower.peer.succeededLeaders)
 	}
 	for rank, follower := range slices.SortedStableFunc(slices.Values(leadership.followers), func(left, right *follower) int {
 		return cmp.Or(cmp.Compare(getClass(left), getClass(right)), cmp.Compare(left.rank, right.rank))
@@ -30,25 +32,32 @@ func (leadership *leadership) rankSuccessors() {
 			follower.rank, follower.needsHeartbeat = rank, true
 			replica.requestTick()
 		}
-		if node := follower.ID.GetNode(); rank == 0 {
-			leadership.firstSuccessor, leaders[node] = node, append(leaders[node], replica)
+		if peer := follower.peer; rank == 0 {
+			leadership.firstSuccessor, leadership.successorIndex = peer, len(peer.succeededLeaders)
+			peer.succeededLeaders = append(peer.succeededLeaders, leadership)
 		}
 	}
 }
 
 func (leadership *leadership) releaseSuccessor() {
-	if node, leaders := leadership.firstSuccessor, leadership.replica.host.leadersBySuccessor; node != 0 {
-		leaders[node] = slices.DeleteFunc(leaders[node], func(leader *Replica) bool { return leader == leadership.replica })
-		leadership.firstSuccessor = 0
+	peer, index := leadership.firstSuccessor, leadership.successorIndex
+	if peer == nil {
+		return
 	}
+	lastIndex := len(peer.succeededLeaders) - 1
+	moved := peer.succeededLeaders[lastIndex]
+	peer.succeededLeaders[index], moved.successorIndex = moved, index
+	peer.succeededLeaders, leadership.firstSuccessor = slices.Delete(peer.succeededLeaders, lastIndex, lastIndex+1), nil
 }
 
 // balanceSuccessors evens out the shares of the neighbors of a leadership that has ended.
-func (host *Host) balanceSuccessors(ended *leadership) {
-	for _, follower := range ended.followers {
-		node := follower.ID.GetNode()
-		for _, leader := range slices.Clone(host.leadersBySuccessor[node]) {
-			if leader.leadership.rankSuccessors(); leader.leadership.firstSuccessor != node {
+func (leadership *leadership) balanceSuccessors() {
+	for _, follower := range leadership.followers {
+		peer := follower.peer
+		for offset := range uint64(min(len(peer.succeededLeaders), maxRebalancedLeaderCount)) {
+			other := peer.succeededLeaders[(uint64(leadership.replica.shardID)+offset)%uint64(len(peer.succeededLeaders))]
+			other.rankSuccessors()
+			if other.firstSuccessor != peer {
 				return
 			}
 		}

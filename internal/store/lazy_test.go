@@ -35,3 +35,29 @@ func TestLazyFollowersGetMergedAppendsUntilANeighborIsLate(t *testing.T) {
 	neighbor.process.Pause()
 	require.NotNil(t, cluster.sendRequest(leader, cluster.makePut("key", "hedged"), 35*time.Millisecond).GetWrite())
 }
+
+func TestOneLazyFollowerStandsInForASlowNeighbor(t *testing.T) {
+	const writeCount = 200
+	cluster := startTestClusterWithMemory(t, 5, 64<<20)
+	leader := cluster.waitForLeader()
+	slow, substitute, lazy := cluster.nodes[int(leader.id)%5], cluster.nodes[int(leader.id+1)%5], cluster.nodes[int(leader.id+2)%5]
+	messageCounts := map[identity.NodeID]int{}
+	cluster.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		if channel == transport.ChannelReplica {
+			messageCounts[to]++
+		}
+		return channel != transport.ChannelReplica || from != slow.id
+	})
+	for range writeCount {
+		cluster.put("key", "value")
+	}
+	clear(messageCounts)
+	startTime := cluster.world.GetMonotonicTime()
+	for range writeCount {
+		cluster.put("key", "value")
+		cluster.get("key")
+	}
+	require.GreaterOrEqual(t, messageCounts[substitute.id], 2*writeCount)
+	require.Less(t, messageCounts[lazy.id], writeCount/4)
+	require.Less(t, cluster.world.GetMonotonicTime()-startTime, writeCount*5*time.Millisecond, "no request waits for a hedge")
+}

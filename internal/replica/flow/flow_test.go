@@ -9,11 +9,28 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
+func sortNodes(own identity.NodeID, voterCounts map[identity.NodeID]int) (sorted []identity.NodeID) {
+	peers, voters := NewPeers(own), []*Peer{}
+	for node, count := range voterCounts {
+		voters = append(voters, &Peer{Node: node})
+		peers.CountVoter(voters[len(voters)-1], count)
+	}
+	SortByPreference(&peers, voters, func(peer *Peer) *Peer { return peer })
+	for _, voter := range voters {
+		sorted = append(sorted, voter.Node)
+	}
+	return sorted
+}
+
 func TestNeighborsCloseTheRing(t *testing.T) {
-	require.Equal(t, [2]identity.NodeID{4, 2}, FindNeighbors(3, []identity.NodeID{1, 2, 4, 5}))
-	require.Equal(t, [2]identity.NodeID{2, 9}, FindNeighbors(1, []identity.NodeID{9, 2, 4, 5}))
-	require.Equal(t, [2]identity.NodeID{1, 5}, FindNeighbors(9, []identity.NodeID{1, 2, 4, 5}))
-	require.Zero(t, FindNeighbors(1, nil))
+	require.Equal(t, []identity.NodeID{4, 2, 5, 1}, sortNodes(3, map[identity.NodeID]int{1: 7, 2: 7, 4: 7, 5: 7}))
+	require.Equal(t, []identity.NodeID{2, 9, 4, 5}, sortNodes(1, map[identity.NodeID]int{9: 7, 2: 7, 4: 7, 5: 7}))
+	require.Equal(t, []identity.NodeID{1, 5, 2, 4}, sortNodes(9, map[identity.NodeID]int{1: 7, 2: 7, 4: 7, 5: 7}))
+	require.Empty(t, sortNodes(1, nil))
+}
+
+func TestNeighborsAreThePeersOfMostLeaderships(t *testing.T) {
+	require.Equal(t, []identity.NodeID{8, 17, 2, 4}, sortNodes(3, map[identity.NodeID]int{2: 40, 4: 9, 8: 75, 17: 74}))
 }
 
 func TestBatchHoldsNewEntriesUpToItsLimits(t *testing.T) {
@@ -35,22 +52,22 @@ func TestBatchHoldsNewEntriesUpToItsLimits(t *testing.T) {
 }
 
 func TestPeerIsSlowByItsMeanAndRecovers(t *testing.T) {
-	latencies := NewLatencies()
+	peers, first, second := NewPeers(3), &Peer{Node: 1}, &Peer{Node: 2}
 	recordRounds := func(count int, secondLatency time.Duration) {
 		for range count {
-			latencies.RecordLatency(1, time.Millisecond)
-			latencies.RecordLatency(2, secondLatency)
+			peers.RecordLatency(first, time.Millisecond)
+			peers.RecordLatency(second, secondLatency)
 		}
 	}
 	recordRounds(1000, time.Millisecond)
 	recordRounds(1, time.Minute)
-	require.False(t, latencies.IsSlow(2))
+	require.False(t, peers.IsSlow(second))
 	recordRounds(1000, time.Second)
-	require.True(t, latencies.IsSlow(2) && !latencies.IsSlow(1))
+	require.True(t, peers.IsSlow(second) && !peers.IsSlow(first))
 	recordRounds(50, time.Millisecond)
-	require.False(t, latencies.IsSlow(2))
-	latencies.RecordOverdue(2, time.Second)
-	require.True(t, latencies.IsSlow(2))
+	require.False(t, peers.IsSlow(second))
+	peers.RecordOverdue(second, time.Second)
+	require.True(t, peers.IsSlow(second))
 }
 
 func TestHedgeTimesOneEntryUntilItCommits(t *testing.T) {

@@ -1,40 +1,25 @@
 // Package flow decides when a leader sends each follower its entries. No safety property depends on it.
 //
 // A leader needs only two followers for a majority. These eager followers get each entry at once. They are its
-// neighbors in the ring of the shard's healthy voters, ordered by node ID:
+// neighbors: the two healthy voters that are in most of the shards which its node leads. Placement puts the same two
+// nodes in nearly all of those shards, so a node exchanges nearly all of its packets with two peers:
 //
 //	1 ── 2 ── [3] ── 4 ── 5 ── (1)        leader 3: eager 2 and 4, lazy 1 and 5
 //
-// The relation is symmetric, and is the same for all shards on one set of nodes, so a node exchanges nearly
-// all of its packets with half of its peers. The lazy followers get many entries as one append, which costs
-// both sides about as much as a single entry does. If the eager followers are late, the leader hedges: it
-// treats all followers as eager for a while. See journal/prompt-followers.md.
+// The lazy followers get many entries as one append, which costs both sides about as much as a single entry does.
+// While a neighbor is slow, the next preferred follower is eager too. If a commit is late, the leader hedges: it
+// treats all followers as eager for a while. See journal/prompt-followers.md and journal/two-prompt-peers.md.
 //
 // The package is pure: it has no I/O, clocks or randomness.
 package flow
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/wilvane/tidemark/internal/identity"
-)
+import "cmp"
 
 // A lazy follower gets its held entries early when they reach either limit.
 const (
 	maxHeldBytes      = 64 << 10
 	maxHeldEntryCount = 128
 )
-
-// FindNeighbors returns the peers next to node in the ring of node IDs. They are zero if there is none.
-func FindNeighbors(node identity.NodeID, peers []identity.NodeID) (neighbors [2]identity.NodeID) {
-	if len(peers) == 0 {
-		return neighbors
-	}
-	// Unsigned subtraction wraps, which closes the ring.
-	compareDistances := func(left, right identity.NodeID) int { return cmp.Compare(left-node, right-node) }
-	return [2]identity.NodeID{slices.MinFunc(peers, compareDistances), slices.MaxFunc(peers, compareDistances)}
-}
 
 // Decision says what to do with a follower's unsent entries.
 type Decision uint8

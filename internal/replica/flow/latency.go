@@ -1,10 +1,6 @@
 package flow
 
-import (
-	"time"
-
-	"github.com/wilvane/tidemark/internal/identity"
-)
+import "time"
 
 const (
 	// A peer is slow while its mean latency exceeds slowLatencyFactor times the mean of all peers by slowLatencyMargin.
@@ -16,38 +12,27 @@ const (
 	hedgeDuration = 50 * time.Millisecond
 )
 
-// Latencies tracks how fast a node's peers acknowledge eager appends. A slow peer still gets them, so its
-// recovery is noticed.
-type Latencies struct {
-	overallMean time.Duration
-	peerMeans   map[identity.NodeID]time.Duration
+// GetLatencyLimit returns the latency above which a peer is slow, or a commit is late.
+func (peers *Peers) GetLatencyLimit() time.Duration {
+	return time.Duration(slowLatencyFactor*float64(peers.meanLatency)) + slowLatencyMargin
 }
 
-// NewLatencies returns a tracker without samples.
-func NewLatencies() Latencies { return Latencies{peerMeans: make(map[identity.NodeID]time.Duration)} }
-
-// GetLimit returns the latency above which a peer is slow, or a commit is late.
-func (latencies *Latencies) GetLimit() time.Duration {
-	return time.Duration(slowLatencyFactor*float64(latencies.overallMean)) + slowLatencyMargin
-}
-
-// IsSlow reports whether node is too slow to be the only eager follower on its side.
-func (latencies *Latencies) IsSlow(node identity.NodeID) bool {
-	return latencies.peerMeans[node] > latencies.GetLimit()
-}
+// IsSlow reports whether peer acknowledges eager appends too slowly for a quorum to rely on it. It still gets them,
+// so its recovery is noticed.
+func (peers *Peers) IsSlow(peer *Peer) bool { return peer.meanLatency > peers.GetLatencyLimit() }
 
 // RecordLatency bounds each sample, so that a long pause is soon forgotten and one slow peer does
 // not raise the overall mean to its own level.
-func (latencies *Latencies) RecordLatency(node identity.NodeID, latency time.Duration) {
-	limit, peerMean := latencies.GetLimit(), latencies.peerMeans[node]
-	latencies.peerMeans[node] = peerMean + (min(latency, 4*limit)-peerMean)/peerLatencyWeight
-	latencies.overallMean += (min(latency, limit) - latencies.overallMean) / overallLatencyWeight
+func (peers *Peers) RecordLatency(peer *Peer, latency time.Duration) {
+	limit := peers.GetLatencyLimit()
+	peer.meanLatency += (min(latency, 4*limit) - peer.meanLatency) / peerLatencyWeight
+	peers.meanLatency += (min(latency, limit) - peers.meanLatency) / overallLatencyWeight
 }
 
-// RecordOverdue marks node as slow at once if it has left a message unanswered for too long.
-func (latencies *Latencies) RecordOverdue(node identity.NodeID, delay time.Duration) {
-	if limit := latencies.GetLimit(); delay > 4*limit {
-		latencies.peerMeans[node] = 2 * limit
+// RecordOverdue marks peer as slow at once if it has left a message unanswered for too long.
+func (peers *Peers) RecordOverdue(peer *Peer, delay time.Duration) {
+	if limit := peers.GetLatencyLimit(); delay > 4*limit {
+		peer.meanLatency = 2 * limit
 	}
 }
 

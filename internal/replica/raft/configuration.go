@@ -27,6 +27,7 @@ type Member struct {
 // an entry of its term and every earlier change. No campaign then uses a configuration that is two changes behind.
 func (node *Node) SetConfiguration(members []Member) {
 	updated := make([]Progress, len(members))
+	node.ownSets = Learner
 	for index, member := range members {
 		if existing := node.FindProgress(member.ID); existing != nil {
 			updated[index] = *existing
@@ -34,6 +35,9 @@ func (node *Node) SetConfiguration(members []Member) {
 			updated[index] = Progress{NextIndex: node.lastIndex + 1, isActive: true}
 		}
 		updated[index].Member = member
+		if member.ID == node.id {
+			node.ownSets = member.Sets
+		}
 	}
 	node.members = updated
 	switch {
@@ -64,10 +68,7 @@ func (node *Node) FindProgress(id identity.ReplicaID) *Progress {
 	return nil
 }
 
-func (node *Node) isVoter() bool {
-	self := node.FindProgress(node.id)
-	return self != nil && self.Sets != Learner
-}
+func (node *Node) isVoter() bool { return node.ownSets != Learner }
 
 // HasQuorum reports whether the members whose IDs satisfy isCounted are a quorum.
 func (node *Node) HasQuorum(isCounted func(identity.ReplicaID) bool) bool {
@@ -76,18 +77,32 @@ func (node *Node) HasQuorum(isCounted func(identity.ReplicaID) bool) bool {
 
 // hasQuorum reports whether the members that satisfy isCounted are a quorum.
 func (node *Node) hasQuorum(isCounted func(*Progress) bool) bool {
-	var oldMargin, newMargin int
+	var tally Tally
 	for index := range node.members {
-		member, weight := &node.members[index], -1
-		if isCounted(member) {
-			weight = 1
-		}
-		if member.Sets&OldVoter != 0 {
-			oldMargin += weight
-		}
-		if member.Sets&NewVoter != 0 {
-			newMargin += weight
-		}
+		tally.AddMember(node.members[index].Sets, isCounted(&node.members[index]))
 	}
-	return oldMargin > 0 && newMargin > 0
+	return tally.HasQuorum()
 }
+
+// Tally decides whether some members are a quorum. The zero value has no members.
+type Tally struct{ oldMargin, newMargin int }
+
+// AddMember must be called once for every member of the configuration.
+func (tally *Tally) AddMember(sets VoterSets, isCounted bool) {
+	weight := -1
+	if isCounted {
+		weight = 1
+	}
+	if sets&OldVoter != 0 {
+		tally.oldMargin += weight
+	}
+	if sets&NewVoter != 0 {
+		tally.newMargin += weight
+	}
+}
+
+// HasQuorum reports whether the counted members are a majority of both sets.
+func (tally *Tally) HasQuorum() bool { return tally.oldMargin > 0 && tally.newMargin > 0 }
+
+// GetOwnSets returns the sets in which this node votes.
+func (node *Node) GetOwnSets() VoterSets { return node.ownSets }

@@ -54,11 +54,12 @@ type Host interface {
 
 // Node is one replica's state.
 type Node struct {
-	host   Host
-	id     identity.ReplicaID
-	state  HardState
-	role   Role
-	leader identity.ReplicaID
+	host    Host
+	id      identity.ReplicaID
+	state   HardState
+	role    Role
+	ownSets VoterSets
+	leader  identity.ReplicaID
 	// isStateChanged is set until a new term or vote is passed to Append, and needsSync from then until StartSync.
 	isStateChanged, needsSync bool
 	// Always syncedIndex <= lastIndex and state.CommitIndex <= lastIndex.
