@@ -61,6 +61,7 @@ func (state *State) addSourceState(source *State) {
 	state.FirstPointDelete = min(state.FirstPointDelete, source.FirstPointDelete)
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
+	state.HighestCutoff = max(state.HighestCutoff, source.HighestCutoff)
 	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())

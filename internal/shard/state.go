@@ -35,6 +35,8 @@ type State struct {
 	FirstPointDelete, FirstRangeDelete hlc.Timestamp
 	// UndonePurgeIDs name the purges whose rows a load may have restored. Split-off shards inherit them.
 	UndonePurgeIDs UndonePurgeIDs
+	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
+	HighestCutoff hlc.Timestamp
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
 	// RequestPolicy is nil until a change of the roles or of the purge limits has logged one.
