@@ -140,7 +140,7 @@ func listBounds(left, right Map) [][]byte {
 // Builder collects the watermarks of files.
 type Builder struct {
 	bound, base hlc.Timestamp
-	lagging     []Map
+	lagging     []Span
 }
 
 // NewBuilder returns a builder that keeps only the spans whose watermark is below bound. The others
@@ -158,7 +158,7 @@ func (builder *Builder) AddAllKeys(timestamp hlc.Timestamp) {
 // AddSpan adds a file that holds only keys of span, which is not empty.
 func (builder *Builder) AddSpan(span keyspan.Span, timestamp hlc.Timestamp) {
 	if builder.IsLagging(timestamp) {
-		builder.lagging = append(builder.lagging, Map{Base: hlc.MaxTimestamp, Lagging: []Span{{span, timestamp}}})
+		builder.lagging = append(builder.lagging, Span{span, timestamp})
 	} else {
 		builder.AddAllKeys(timestamp)
 	}
@@ -166,5 +166,20 @@ func (builder *Builder) AddSpan(span keyspan.Span, timestamp hlc.Timestamp) {
 
 // BuildMap returns a lower bound of what was added.
 func (builder *Builder) BuildMap() Map {
-	return ComputeMin(Map{Base: builder.base}, ComputeMin(builder.lagging...))
+	// The spans of different shards are disjoint, so a few maps hold all spans, however many shards lag.
+	slices.SortFunc(builder.lagging, func(left, right Span) int { return bytes.Compare(left.Start, right.Start) })
+	var layers []Map
+	for _, span := range builder.lagging {
+		index := slices.IndexFunc(layers, func(layer Map) bool { return !layer.Lagging[len(layer.Lagging)-1].EndsAfter(span.Start) })
+		if index < 0 {
+			index, layers = len(layers), append(layers, MakeUnlimited())
+		}
+		spans := layers[index].Lagging
+		if last := len(spans) - 1; last >= 0 && spans[last].Timestamp == span.Timestamp && bytes.Equal(spans[last].End, span.Start) {
+			spans[last].End = span.End
+		} else {
+			layers[index].Lagging = append(spans, span)
+		}
+	}
+	return ComputeMin(Map{Base: builder.base}, ComputeMin(layers...))
 }

@@ -65,3 +65,30 @@ func TestBuilderKeepsOnlyTheSpansBelowItsBound(t *testing.T) {
 	builder.AddSpan(makeSpan(4, 5), 5)
 	require.Equal(t, Map{Base: 5, Lagging: []Span{{makeSpan(1, 3), 4}}}, builder.BuildMap())
 }
+
+func TestIndexMatchesABuilderOfAllFiles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var index Index[int]
+		files := map[int]Span{}
+		for _, key := range rapid.SliceOfN(rapid.IntRange(0, 20), 0, 60).Draw(t, "keys") {
+			start, timestamp := rapid.IntRange(-2, keyCount-1).Draw(t, "start"), hlc.Timestamp(rapid.IntRange(0, 30).Draw(t, "timestamp"))
+			if start < 0 {
+				delete(files, key)
+				index.RemoveFile(key)
+			} else {
+				files[key] = Span{makeSpan(start, rapid.IntRange(start+1, keyCount).Draw(t, "end")), timestamp}
+				index.SetFile(key, files[key].Span, timestamp)
+			}
+		}
+		bound := hlc.Timestamp(rapid.IntRange(0, 31).Draw(t, "bound"))
+		expected, actual, laggingKeys := NewBuilder(bound), NewBuilder(bound), []int{}
+		for key, file := range files {
+			expected.AddSpan(file.Span, file.Timestamp)
+			if file.Timestamp < bound {
+				laggingKeys = append(laggingKeys, key)
+			}
+		}
+		require.ElementsMatch(t, laggingKeys, index.AddToBuilder(actual))
+		require.Equal(t, expected.BuildMap(), actual.BuildMap())
+	})
+}
