@@ -42,7 +42,7 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	config.SplitBytes = directory.DefaultSplitBytes
 	flags.Var((*sizeFlag)(&config.SplitBytes), "split-size", "split a shard above this size")
 	flags.BoolVar(&config.Tuning.DisableBalancing, "disable-balancing", false, "do not split, move or transfer shards only to balance load")
-	flags.Uint32Var(&config.Tuning.MaxVersion, "max-version", 0, "claim support for this cluster version, to test upgrades")
+	flags.Uint32Var(&config.Tuning.MaxVersion, "max-version", 0, "support cluster versions only up to this one, to test upgrades")
 	_ = flags.MarkHidden("max-version")
 	flags.TextVar(logLevel, "log-level", slog.LevelInfo, "the lowest `level` that is logged: debug, info, warn or error")
 	return flags

@@ -173,6 +173,8 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 		directory.executeOrder(request.Order, respondWithError)
 	case request.Offer != nil:
 		directory.balancer.HandleOffer(request.Offer, respond)
+	case request.CheckVersion != 0 || request.PinVersion != 0:
+		directory.handleVersionRequest(request, respondWithError)
 	case request.Drain != nil:
 		directory.handleDrain(request.Drain, respondWithError)
 	default:

@@ -23,6 +23,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -62,6 +63,7 @@ func newTestCluster(t *testing.T, nodeCount int, tuning directory.Tuning) *testC
 	for index := range cluster.replicationFactor {
 		founding.Founders = append(founding.Founders, &directory.Founder{
 			NodeId: uint32(index + 1), Token: fmt.Sprint("token-", index), Address: fmt.Sprint("address-", index), Zone: getZone(index),
+			MaxVersion: tuning.GetMaxVersion(),
 		})
 	}
 	for range founding.Founders {
@@ -145,7 +147,7 @@ func (cluster *testCluster) restartNodes(nodes ...*testNode) {
 func (cluster *testCluster) addNodes(count int) {
 	for range count {
 		index := len(cluster.nodes)
-		registration, failure := cluster.register(fmt.Sprint("token-", index), directory.CurrentVersion)
+		registration, failure := cluster.register(fmt.Sprint("token-", index), version.LatestClusterVersion)
 		require.Nil(cluster.t, failure)
 		require.EqualValues(cluster.t, index+1, registration.NodeId)
 		cluster.createNode(nil, registration.Seed)

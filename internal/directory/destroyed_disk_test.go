@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 func TestOnlyALaterNodeReplacesADestroyedDiskThatHasReported(t *testing.T) {
@@ -15,7 +16,7 @@ func TestOnlyALaterNodeReplacesADestroyedDiskThatHasReported(t *testing.T) {
 	via, destroyed := cluster.nodes[0], cluster.nodes[2]
 	registerAtItsAddress := func(token string) {
 		_, failure := await(cluster, via, func(done func(*directory.Registration, *pb.Error)) {
-			via.Directory.Register(token, destroyed.address, getZone(2), directory.CurrentVersion, done)
+			via.Directory.Register(token, destroyed.address, getZone(2), version.LatestClusterVersion, done)
 		})
 		require.Nil(t, failure)
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Options configures a node's Directory.
@@ -95,10 +96,11 @@ type Directory struct {
 	loggedState    pb.NodeState
 	addressChecker AddressChecker
 
-	cacheFile *cacheFile
-	reporter  *reporter
-	meter     *balancer.Meter
-	balancer  *balancer.Balancer
+	cacheFile   *cacheFile
+	versionFile *versionFile
+	reporter    *reporter
+	meter       *balancer.Meter
+	balancer    *balancer.Balancer
 	// service is nil unless this node leads the directory shard.
 	service      *service.Service
 	serviceStats service.Stats
@@ -147,6 +149,10 @@ func Open(options Options) (*Directory, error) {
 		directory.publishLocation(record)
 	}
 	if err := directory.checkMembership(); err != nil {
+		return nil, err
+	}
+	directory.versionFile, err = openVersionFile(&options)
+	if err != nil {
 		return nil, err
 	}
 	directory.ObserveSeed(options.Seed)
@@ -238,7 +244,7 @@ func (directory *Directory) IsLeader() bool { return directory.service != nil }
 
 // GetClusterVersion returns the finalized cluster version.
 func (directory *Directory) GetClusterVersion() uint32 {
-	return max(directory.catalog.GetCluster().GetVersion(), catalog.InitialVersion)
+	return max(directory.catalog.GetCluster().GetVersion(), version.FirstClusterVersion)
 }
 
 // GetErasedThrough returns a timestamp such that no file on any node holds a version that is
@@ -342,15 +348,16 @@ func (directory *Directory) applyClusterState() {
 	}
 	directory.logNodeState()
 	directory.observeOwnRecord(directory.GetNode(directory.options.NodeID))
-	directory.options.Store.Scheduler.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
+	directory.restorePin()
+	directory.options.Store.Scheduler.SetClusterVersion(directory.GetClusterVersion())
 	directory.options.Store.Erasure.SetReportedErasedThrough(directory.catalog.GetCluster().GetWatermarkMap().Base)
 	directory.options.Liveness.SetDraining(directory.isDraining || !catalog.IsActive(directory.GetNode(directory.options.NodeID)))
 }
 
 func (directory *Directory) checkMembership() error {
 	options := &directory.options
-	if version := directory.GetClusterVersion(); version > options.Tuning.MaxVersion {
-		return fmt.Errorf("cluster version %d is above this binary's maximum %d: upgrade the binary", version, options.Tuning.MaxVersion)
+	if err := version.CheckSupport(directory.GetClusterVersion(), options.Tuning.MaxVersion); err != nil {
+		return err
 	}
 	if directory.GetNode(options.NodeID).GetState() == pb.NodeState_NODE_STATE_DESTROYED {
 		return fmt.Errorf("the disk of node %d was declared destroyed, and may hold rows that were reported erased: "+

@@ -32,7 +32,8 @@ func (directory *Directory) Register(token, address, zone string, maxVersion uin
 			return
 		}
 		seed := directory.GetSeed()
-		seed.Recoveries = directory.options.Recoveries
+		// If a finalization preceded the registration, it has pinned this node.
+		seed.Recoveries, seed.RequiredVersion = directory.options.Recoveries, min(directory.versionFile.pinnedVersion, maxVersion)
 		done(&Registration{ClusterId: uint64(directory.options.ClusterID), NodeId: response.NodeId, Seed: seed}, nil)
 	})
 }
@@ -42,12 +43,6 @@ func (directory *Directory) changeRecords(request *directorypb.ServiceRequest, d
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
 		directory.waitForSequence(response.Sequence, response.Error, done)
 	})
-}
-
-// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless every
-// node supports version. rolesCheck is nil or a result of NewRolesCheck, here and in the other operations.
-func (directory *Directory) FinalizeVersion(version uint32, rolesCheck *Change, done func(*pb.Error)) {
-	directory.changeRecords(&directorypb.ServiceRequest{FinalizeVersion: version, Change: rolesCheck}, done)
 }
 
 // SetNodeState begins or cancels the removal of a node, or declares its disk destroyed.

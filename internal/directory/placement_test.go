@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // startLoad makes requestRate requests per second through the first node, half of them writes.
@@ -138,7 +139,7 @@ func TestClusterOfThreeAddsNodesAndKeepsThreeVoters(t *testing.T) {
 func TestClusterOfOneAdmitsNoSecondNode(t *testing.T) {
 	cluster := newTestCluster(t, 1, directory.Tuning{})
 	_, failure := await(cluster, cluster.nodes[0], func(done func(*directory.Registration, *pb.Error)) {
-		cluster.nodes[0].Directory.Register("token-1", "address-1", "", directory.CurrentVersion, done)
+		cluster.nodes[0].Directory.Register("token-1", "address-1", "", version.LatestClusterVersion, done)
 	})
 	require.Contains(t, failure.GetMessage(), "admits no second node")
 	require.Len(t, cluster.nodes[0].Directory.ListNodes(), 1)

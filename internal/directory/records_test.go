@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 func (cluster *testCluster) setSetting(via *testNode, name string, value []byte) *pb.Error {
@@ -23,18 +24,18 @@ func (cluster *testCluster) setSetting(via *testNode, name string, value []byte)
 
 func TestRegistrationIsIdempotentAcrossLeaders(t *testing.T) {
 	cluster := newTestCluster(t, 5, directory.Tuning{})
-	first, failure := cluster.register("new", 1)
+	first, failure := cluster.register("new", version.LatestClusterVersion)
 	require.Nil(t, failure)
 	require.EqualValues(t, 6, first.NodeId)
 	require.Len(t, first.Seed.Addresses, 5)
 
 	cluster.killNodes(cluster.getDirectoryLeader())
 	for token, expected := range map[string]uint32{"new": 6, "token-2": 3, "other": 7} {
-		registration, failure := cluster.register(token, 1)
+		registration, failure := cluster.register(token, version.LatestClusterVersion)
 		require.Nil(t, failure)
 		require.Equal(t, expected, registration.NodeId, token)
 	}
-	_, failure = cluster.register("", 1)
+	_, failure = cluster.register("", version.LatestClusterVersion)
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, failure.GetCode())
 }
 
@@ -135,7 +136,7 @@ func TestIdleShardsAddNoFeedTraffic(t *testing.T) {
 }
 
 func TestVersionIsFinalizedOnlyWhenEveryNodeSupportsIt(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{})
+	cluster := newTestCluster(t, 5, directory.Tuning{MaxVersion: 1})
 	finalize := func(version uint32) *pb.Error {
 		cluster.world.RunFor(3 * time.Second)
 		return cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.FinalizeVersion(version, nil, done) })
@@ -203,7 +204,7 @@ func TestErasureWaitsForEveryDisk(t *testing.T) {
 
 func TestJoinedNodeFindsTheDirectoryPastSilentReplicas(t *testing.T) {
 	cluster := newTestCluster(t, 5, directory.Tuning{})
-	registration, failure := cluster.register("token-5", 1)
+	registration, failure := cluster.register("token-5", version.LatestClusterVersion)
 	require.Nil(t, failure)
 	registration.Seed.Route = &pb.Route{Shard: registration.Seed.Route.Shard}
 	cluster.nodes[0].process.PowerOff()

@@ -17,6 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // giveUpChanges runs change, and returns the founders to their earlier disks. The fifth stays down,
@@ -91,7 +92,7 @@ func TestRecoveryReusesNoNodeIDAndRegistersTheForgottenNode(t *testing.T) {
 	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
 	cluster.giveUpChanges(func() { cluster.addNodes(1) })
 	registration, failure := await(cluster, cluster.nodes[0], func(done func(*directory.Registration, *pb.Error)) {
-		cluster.nodes[0].Directory.Register("another token", "another address", "", directory.CurrentVersion, done)
+		cluster.nodes[0].Directory.Register("another token", "another address", "", version.LatestClusterVersion, done)
 	})
 	require.Nil(t, failure)
 	require.Greater(t, registration.NodeId, uint32(6))

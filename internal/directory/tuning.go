@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Defaults of Tuning.
@@ -13,8 +13,6 @@ const (
 	DefaultSplitBytes  = 1536 << 20
 	// At defaultDedicatedLeaderNodeCount, the service answers half of its highest rate of periodic reports.
 	defaultDedicatedLeaderNodeCount = 250
-	// CurrentVersion is the highest cluster version that this binary supports.
-	CurrentVersion = shard.MaxClusterVersion
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have
@@ -29,14 +27,19 @@ type Tuning struct {
 	DisableBalancing bool
 	// DedicatedLeaderNodeCount is the cluster size from which the directory's leader leads no data shard.
 	DedicatedLeaderNodeCount int
-	// MaxVersion replaces CurrentVersion, to test clusters of mixed versions.
+	// MaxVersion lowers the highest cluster version that the node supports, to test clusters of mixed versions.
 	MaxVersion uint32
+}
+
+// GetMaxVersion returns the highest cluster version that the node supports.
+func (tuning Tuning) GetMaxVersion() uint32 {
+	return cmp.Or(tuning.MaxVersion, version.GetMaxClusterVersion())
 }
 
 func (tuning Tuning) applyDefaults() Tuning {
 	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
 	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
 	tuning.DedicatedLeaderNodeCount = cmp.Or(tuning.DedicatedLeaderNodeCount, defaultDedicatedLeaderNodeCount)
-	tuning.MaxVersion = cmp.Or(tuning.MaxVersion, CurrentVersion)
+	tuning.MaxVersion = tuning.GetMaxVersion()
 	return tuning
 }

@@ -91,6 +91,9 @@ func Start(config Config) (*Node, error) {
 	if config.History <= 0 || config.ErasureDeadline <= config.History {
 		return nil, fmt.Errorf("history %s must be positive and shorter than the erasure deadline %s", config.History, config.ErasureDeadline)
 	}
+	if err := directory.CheckPinnedVersion(config.FS, config.DataDirectory, config.Tuning.GetMaxVersion()); err != nil {
+		return nil, err
+	}
 	nodeID := config.Identity.NodeID
 	config.Recovery.Owner = cmp.Or(config.Recovery.Owner, identity.Owner{ClusterID: config.Identity.ClusterID, NodeID: nodeID})
 	node := &Node{Loop: config.Loop, recovery: config.Recovery, Routes: routing.NewCache(), SystemRoutes: routing.NewCache()}
@@ -168,7 +171,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 	}
 	options.Budgets.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, options.Budgets.SnapshotBytesPerSecond)
 	if config.Founding != nil {
-		options.InitialShards = config.Founding.GetDescriptors()
+		options.InitialShards, options.InitialClusterVersion = config.Founding.GetDescriptors(), config.Founding.GetClusterVersion()
 	}
 	return options
 }

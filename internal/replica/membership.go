@@ -131,7 +131,11 @@ func (replica *Replica) checkDescriptorChange() *pb.Error {
 // proposeDescriptorChange proposes command as an entry of its own. checkDescriptorChange has passed.
 func (proposer *proposer) proposeDescriptorChange(command *shardpb.Command, done func(*pb.Error)) {
 	proposer.proposeBatch()
-	proposer.batch.AddCommand(command)
+	err := proposer.batch.AddCheckedCommand(command, proposer.replica.state.ClusterVersion)
+	if err != nil {
+		done(proposer.replica.refuseUnsupportedCommand(err))
+		return
+	}
 	proposer.batched = append(proposer.batched, proposal{done: func(result shard.Result) { done(result.Error) }})
 	proposer.replica.host.proposalBytes += proposer.batch.GetSize()
 	proposer.replica.leadership.isUrgent = true

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // The lowest accepted values of settings.
@@ -99,6 +100,8 @@ func (config *Config) ValidateSettings() error {
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
 	case config.SnapshotBytesPerSecond < minSnapshotBytesPerSecond:
 		return fmt.Errorf("--snapshot-rate is %d bytes, below the minimum of %d MiB", config.SnapshotBytesPerSecond, minSnapshotBytesPerSecond>>20)
+	case config.Tuning.MaxVersion > version.GetMaxClusterVersion():
+		return fmt.Errorf("--max-version is %d, above this binary's %d", config.Tuning.MaxVersion, version.GetMaxClusterVersion())
 	case config.SplitBytes < minSplitBytes:
 		return fmt.Errorf("--split-size is %d bytes, below the minimum of %d KiB", config.SplitBytes, minSplitBytes>>10)
 	}
@@ -108,8 +111,4 @@ func (config *Config) ValidateSettings() error {
 		}
 	}
 	return nil
-}
-
-func (config *Config) getMaxVersion() uint32 {
-	return cmp.Or(config.Tuning.MaxVersion, directory.CurrentVersion)
 }

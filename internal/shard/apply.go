@@ -125,6 +125,9 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, previ
 				decoder = new(commandDecoder)
 			}
 			command, err := decoder.decodeCommand(encoding, body)
+			if err == nil && encoding == encodingProtobuf {
+				err = checkStoredFields(commandSchema, body, command, machine.state.ClusterVersion)
+			}
 			if err == nil && ChangesDescriptor(command) != header.ChangesDescriptor {
 				err = fmt.Errorf("%T contradicts the entry's flags", command.Kind)
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -39,7 +40,7 @@ func newTestNode(t testing.TB, seed uint64) *testNode {
 	node.openEngine()
 	machines, err := Create(node.engine, testNodeID, []*pb.ShardDescriptor{{
 		Id: firstShardID, Generation: 1, NextReplicaSequence: 2, Replicas: []*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, testNodeID))}},
-	}})
+	}}, version.LatestClusterVersion)
 	require.NoError(t, err)
 	node.machines[firstShardID] = machines[0]
 	t.Cleanup(func() { _ = node.engine.Close() })

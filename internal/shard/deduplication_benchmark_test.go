@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 func createMachinesOnDisk(b *testing.B, count int) []*Machine {
@@ -26,7 +27,7 @@ func createMachinesOnDisk(b *testing.B, count int) []*Machine {
 	for index := range uint64(count) {
 		descriptors = append(descriptors, &pb.ShardDescriptor{Id: 2 + index, Replicas: replicas})
 	}
-	machines, err := Create(engine, 1, descriptors)
+	machines, err := Create(engine, 1, descriptors, version.LatestClusterVersion)
 	require.NoError(b, err)
 	return machines
 }

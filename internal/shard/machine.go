@@ -23,11 +23,6 @@ const (
 	// InitialTerm is the term of InitialIndex.
 	InitialTerm = 5
 
-	// InitialClusterVersion is the cluster version of a new cluster's shards.
-	InitialClusterVersion = 1
-	// MaxClusterVersion is the highest cluster version whose apply behavior this binary has.
-	MaxClusterVersion = 1
-
 	metadataFormatVersion = 1
 )
 
@@ -56,7 +51,7 @@ type Machine struct {
 }
 
 // Create durably creates node's replicas of new, empty shards.
-func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDescriptor) ([]*Machine, error) {
+func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDescriptor, clusterVersion uint32) ([]*Machine, error) {
 	specs := make([]lsm.TreeSpec, len(descriptors))
 	for index, descriptor := range descriptors {
 		replica := descriptor.FindReplica(node)
@@ -64,7 +59,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 			return nil, fmt.Errorf("create shard %d: its descriptor has no replica on node %d", descriptor.Id, node)
 		}
 		state := &State{
-			Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: InitialClusterVersion,
+			Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: clusterVersion,
 			FirstPointDelete: hlc.MaxTimestamp, FirstRangeDelete: hlc.MaxTimestamp,
 		}
 		specs[index] = makeTreeSpec(replica.GetReplicaID(), state, new(resultTable))
@@ -188,7 +183,7 @@ func ReadCheckpointState(metadata []byte) (*State, error) {
 	return importState(decoded), nil
 }
 
-// DecodeMetadata decodes a checkpoint's metadata, and refuses versions that this binary lacks.
+// DecodeMetadata decodes a checkpoint's metadata, and refuses versions and fields that this binary lacks.
 func DecodeMetadata(metadata []byte) (*shardpb.Metadata, error) {
 	decoded := new(shardpb.Metadata)
 	if err := decoded.UnmarshalVT(metadata); err != nil {
@@ -197,17 +192,11 @@ func DecodeMetadata(metadata []byte) (*shardpb.Metadata, error) {
 	if decoded.FormatVersion != metadataFormatVersion {
 		return nil, fmt.Errorf("checkpoint metadata has format version %d, expected %d", decoded.FormatVersion, metadataFormatVersion)
 	}
-	if err := checkClusterVersion(decoded.ClusterVersion); err != nil {
+	err := cmp.Or(checkClusterVersion(decoded.ClusterVersion), checkStoredFields(metadataSchema, metadata, decoded, decoded.ClusterVersion))
+	if err != nil {
 		return nil, fmt.Errorf("open the checkpoint of shard %d: %w", decoded.Shard.GetId(), err)
 	}
 	return decoded, nil
-}
-
-func checkClusterVersion(version uint32) error {
-	if version > MaxClusterVersion {
-		return fmt.Errorf("cluster version %d needs a newer binary; this one supports up to %d", version, MaxClusterVersion)
-	}
-	return nil
 }
 
 func importState(metadata *shardpb.Metadata) *State {

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // resultSegment is an immutable set of client records. Its data is a shardpb.Metadata that has only
@@ -57,6 +58,9 @@ func encodeResultSegment(records []*shardpb.ClientResults) *resultSegment {
 }
 
 func decodeResultSegment(stored *lsm.MetadataSegment) (*resultSegment, error) {
+	if err := metadataSchema.CheckFields(stored.Data, version.GetMaxClusterVersion()); err != nil {
+		return nil, fmt.Errorf("metadata segment: %w", err)
+	}
 	segment := newResultSegment(stored)
 	var decoded shardpb.Metadata
 	for offset := 0; offset < len(stored.Data); decoded.Clients = decoded.Clients[:0] {

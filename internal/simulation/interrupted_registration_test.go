@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // The response to the first registration is lost, so the recovery takes that node for destroyed.
@@ -18,7 +19,7 @@ func TestRegistrationThatIsRepeatedAfterARecoveryGetsANewID(t *testing.T) {
 		gateway := scenario.machines[0].node
 		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
 			gateway.Loop.Post(func() {
-				gateway.Directory.Register("token", "new:7400", "", directory.CurrentVersion, func(result *directory.Registration, failure *pb.Error) {
+				gateway.Directory.Register("token", "new:7400", "", version.LatestClusterVersion, func(result *directory.Registration, failure *pb.Error) {
 					nodeID = result.GetNodeId()
 					done(failure)
 				})

@@ -23,6 +23,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const testShardID identity.ShardID = 2
@@ -97,7 +98,8 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 		Plan:      node.plan,
 		Routes:    routes,
 		ClusterID: node.clusterID, IsInitialized: initialShards == nil && node.process != nil,
-		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
+		InitialShards: initialShards, InitialClusterVersion: version.LatestClusterVersion,
+		NodeID: node.id, DataDirectory: "/data", Budgets: DivideMemory(cluster.memoryBytes),
 		History: cmp.Or(cluster.history, 10*time.Second), ErasureDeadline: cmp.Or(cluster.erasureDeadline, 30*time.Second),
 		Loop: process, Executor: process, FS: node.fileSystem, Clock: clock, Transport: network, Liveness: monitor,
 		Endpoint: rpc.NewEndpoint(rpc.Options{NodeID: node.id, Loop: process, Transport: network, Liveness: monitor}),

@@ -52,7 +52,9 @@ type Options struct {
 	IsInitialized bool
 	// InitialShards are created if the data directory has never held a replica.
 	InitialShards []*pb.ShardDescriptor
-	Budgets       Budgets
+	// InitialClusterVersion is the cluster version of InitialShards.
+	InitialClusterVersion uint32
+	Budgets               Budgets
 	// History is how long overwritten and deleted versions stay readable.
 	History time.Duration
 	// ErasureDeadline is how long they may stay on disk. It exceeds History.
@@ -218,7 +220,8 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 	}
 	// Creating the initial shards again is safe: they start unverified, like an old copy of the disk.
 	if len(recovered) == 0 && len(store.options.InitialShards) > 0 {
-		if machines, err = shard.Create(store.engine, store.options.NodeID, store.options.InitialShards); err != nil {
+		machines, err = shard.Create(store.engine, store.options.NodeID, store.options.InitialShards, store.options.InitialClusterVersion)
+		if err != nil {
 			return err
 		}
 	}

@@ -4,10 +4,8 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/version"
 )
-
-// InitialVersion is the version of a new cluster: the lowest that this binary supports.
-const InitialVersion = 1
 
 // IsActive reports whether a node may hold replicas.
 func IsActive(node *directorypb.NodeRecord) bool {
@@ -23,11 +21,12 @@ func IsRemoved(node *directorypb.NodeRecord) bool {
 func MakeFoundingRecords(founding *directorypb.Founding) []*directorypb.Record {
 	descriptors := founding.GetDescriptors()
 	records := []*directorypb.Record{{Cluster: &directorypb.ClusterRecord{
-		Version: InitialVersion, NextNodeId: uint32(len(founding.Founders)) + 1, NextShardId: descriptors[len(descriptors)-1].Id + 1,
+		Version: founding.GetClusterVersion(), NextNodeId: uint32(len(founding.Founders)) + 1, NextShardId: descriptors[len(descriptors)-1].Id + 1,
 	}}}
 	for _, founder := range founding.Founders {
 		records = append(records, &directorypb.Record{Node: &directorypb.NodeRecord{
-			Id: founder.NodeId, Token: founder.Token, Address: founder.Address, Zone: founder.Zone, MaxVersion: InitialVersion,
+			Id: founder.NodeId, Token: founder.Token, Address: founder.Address, Zone: founder.Zone,
+			MaxVersion: max(founder.MaxVersion, version.FirstClusterVersion),
 		}})
 	}
 	for _, descriptor := range descriptors {
@@ -39,7 +38,7 @@ func MakeFoundingRecords(founding *directorypb.Founding) []*directorypb.Record {
 // MakePlanRecords returns what a node knows before the successor's directory has answered it.
 func MakePlanRecords(plan *recovery.Plan) (records []*directorypb.Record) {
 	for _, member := range plan.Members {
-		node := &directorypb.NodeRecord{Id: member.NodeId, Address: member.Address, MaxVersion: InitialVersion}
+		node := &directorypb.NodeRecord{Id: member.NodeId, Address: member.Address, MaxVersion: version.FirstClusterVersion}
 		records = append(records, &directorypb.Record{Node: node})
 	}
 	for _, planned := range plan.Shards {

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // FindFounder returns the founder with token, or nil.
@@ -17,6 +18,17 @@ func (founding *Founding) FindFounder(token string) *Founder {
 		}
 	}
 	return nil
+}
+
+// GetClusterVersion returns the highest version that all founders support. founding may be nil.
+func (founding *Founding) GetClusterVersion() uint32 {
+	var lowest uint32
+	for index, founder := range founding.GetFounders() {
+		if index == 0 || founder.MaxVersion < lowest {
+			lowest = founder.MaxVersion
+		}
+	}
+	return max(lowest, version.FirstClusterVersion)
 }
 
 // GetDescriptors returns the directory shard, then the data shards in key order. Each has a voter

@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -167,7 +168,7 @@ func (service *Service) initialize(records []*directorypb.Record) {
 	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 && !isAdopted {
-		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: catalog.InitialVersion}})
+		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: version.FirstClusterVersion}})
 	} else if service.clusterRowTimestamp == 0 {
 		// Only founders hold the directory shard at this point. Reports supply the descriptors.
 		founding := service.options.AgentCatalog
@@ -254,7 +255,9 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 			return service.setNodeState(transaction, request.SetNodeState)
 		})
 	case request.FinalizeVersion != 0:
-		submit(func(transaction *transaction) *pb.Error { return transaction.finalizeVersion(request.FinalizeVersion) })
+		submit(func(transaction *transaction) *pb.Error {
+			return transaction.finalizeVersion(request.FinalizeVersion, request.PinnedNodeIds)
+		})
 	case request.FinishRecovery:
 		submit(func(transaction *transaction) *pb.Error {
 			return transaction.finishRecovery(service.options.Recoveries)
@@ -348,7 +351,14 @@ func (service *Service) commit(transaction *transaction, done func(isCommitted b
 		},
 	}
 	for _, record := range records {
-		request.Mutations = append(request.Mutations, &pb.Mutation{Key: catalog.GetKey(record).GetRowKey(), Value: encodeRecord(record)})
+		encoded := encodeRecord(record)
+		if err := transaction.checkFields(record, encoded); err != nil {
+			service.options.Logger.Error("refusing a record that the cluster version lacks", "error", err)
+			service.restart(err)
+			done(false)
+			return
+		}
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: catalog.GetKey(record).GetRowKey(), Value: encoded})
 	}
 	for _, key := range transaction.deletedKeys {
 		request.Mutations = append(request.Mutations, &pb.Mutation{Key: key.GetRowKey(), Delete: true})

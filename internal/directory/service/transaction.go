@@ -105,20 +105,6 @@ func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
 	}
 }
 
-func (transaction *transaction) finalizeVersion(version uint32) *pb.Error {
-	if current := transaction.getCluster().Version; version < current {
-		return newInvalidError("cluster version %d cannot be lowered to %d", current, version)
-	}
-	for _, node := range transaction.listNodes() {
-		if !catalog.IsRemoved(node) && node.MaxVersion < version {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-				"node %d at %s supports cluster versions up to %d, below %d: upgrade or remove it", node.Id, node.Address, node.MaxVersion, version)
-		}
-	}
-	transaction.editCluster().Version = version
-	return nil
-}
-
 func (transaction *transaction) setSetting(request *directorypb.SetSettingRequest, maxBytes int) *pb.Error {
 	setting := request.Setting
 	if len(setting.GetValue()) > maxBytes {

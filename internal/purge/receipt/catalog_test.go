@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // testCluster serves the directory and one data shard from real state machines, without replication.
@@ -40,7 +41,8 @@ func openTestCluster(t testing.TB, options lsm.Options) *testCluster {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	replicas := []*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, 1))}}
-	machines, err := shard.Create(engine, 1, []*pb.ShardDescriptor{{Id: 1, Replicas: replicas}, {Id: 2, Replicas: replicas}})
+	machines, err := shard.Create(engine, 1, []*pb.ShardDescriptor{{Id: 1, Replicas: replicas}, {Id: 2, Replicas: replicas}},
+		version.LatestClusterVersion)
 	require.NoError(t, err)
 	cluster := &testCluster{t: t, directory: machines[0], data: machines[1], now: hlc.MinValidTimestamp}
 	cluster.Catalog = Catalog{ServeSystem: cluster.makeServeFunc(cluster.directory)}

@@ -144,8 +144,9 @@ func planFounding(joinAddresses []string, results []probeResult) (*directory.Fou
 					results[earlierIndex].address, result.address)
 			}
 		}
-		founding.Founders = append(founding.Founders,
-			&directory.Founder{NodeId: uint32(index + 1), Token: response.Token, Address: response.Address, Zone: response.Zone})
+		founding.Founders = append(founding.Founders, &directory.Founder{
+			NodeId: uint32(index + 1), Token: response.Token, Address: response.Address, Zone: response.Zone, MaxVersion: response.MaxVersion,
+		})
 	}
 	return founding, nil
 }

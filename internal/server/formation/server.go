@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/server/backend"
@@ -42,6 +44,9 @@ type Server struct {
 
 // Open reads the identity and the recovery state in options.DataDirectory.
 func Open(shared *backend.Backend, options Options) (*Server, error) {
+	if err := directory.CheckPinnedVersion(osfs.NewReadOnly(), options.DataDirectory, options.MaxVersion); err != nil {
+		return nil, err
+	}
 	stored, err := openIdentity(options.DataDirectory)
 	if err != nil {
 		return nil, err
