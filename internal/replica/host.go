@@ -129,7 +129,9 @@ type Host struct {
 	deferringReplicas [deferralPhaseCount]replicaQueue
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
-	readyReads                                         []*read
+	// activeReplicas have had input or a timer since DrainActiveReplicas.
+	activeReplicas replicaQueue
+	readyReads     []*read
 
 	proposalBytes    int
 	readCount        int // Reads that wait.
@@ -184,6 +186,7 @@ func NewHost(options HostOptions) *Host {
 	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
+	host.activeReplicas.membershipBit = 1 << 15
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	for phase := range host.deferringReplicas {
 		host.deferringReplicas[phase].membershipBit = 256
@@ -195,6 +198,9 @@ func NewHost(options HostOptions) *Host {
 
 // GetStats returns the counters of all replicas.
 func (host *Host) GetStats() Stats { return host.stats }
+
+// DrainActiveReplicas visits the open replicas that have had a proposal, a message, an apply or a tick since the previous call.
+func (host *Host) DrainActiveReplicas(visit func(*Replica)) { host.activeReplicas.drainReplicas(visit) }
 
 // SetApplyPaused stops or resumes applying entries, which bounds the write buffers.
 func (host *Host) SetApplyPaused(isPaused bool) {
@@ -217,6 +223,7 @@ func (host *Host) SendMessage(message *Message) {
 
 // markChanged makes the replica process its proposals, reads and Raft output in this cycle.
 func (replica *Replica) markChanged() {
+	replica.host.activeReplicas.addReplica(replica)
 	if host := replica.host; host.changedReplicas.addReplica(replica) {
 		host.Loop.Defer(env.PhasePropose, host.processChangedFunc)
 	}
@@ -224,6 +231,7 @@ func (replica *Replica) markChanged() {
 
 // requestTick makes the replica receive the next tick.
 func (replica *Replica) requestTick() {
+	replica.host.activeReplicas.addReplica(replica)
 	if host := replica.host; host.tickingReplicas.addReplica(replica) {
 		host.Loop.Schedule(tickInterval, func() { host.tickingReplicas.drainReplicas((*Replica).handleTick) })
 	}

@@ -35,7 +35,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
 	local.state, local.replica, local.corruption = shardRunning, opened, corruptionState{}
-	local.schedule.RequestCompaction()
+	store.requestCompaction(local)
 	return local, nil
 }
 
@@ -54,7 +54,7 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 	parentShard := store.shardsByID[parent.GetShardID()]
 	parentShard.span = parent.GetMachine().GetState().Descriptor.GetKeySpan()
 	parentShard.load.ClearSamples()
-	parentShard.schedule.RequestCompaction()
+	store.requestCompaction(parentShard)
 	for _, machine := range children {
 		local, err := store.openReplica(machine)
 		if err != nil {

@@ -103,7 +103,7 @@ func (store listener) OnSnapshotNeeded(leader *replica.Replica, follower identit
 func (store listener) OnApplyTaskFinished() { store.Scheduler.CheckBufferGrowth() }
 
 func (store listener) OnCheckpointFinished(finished *replica.Replica) {
-	store.shardsByID[finished.GetShardID()].schedule.RequestCompaction()
+	store.requestCompaction(store.shardsByID[finished.GetShardID()])
 	store.sender.StartTransfers()
 	store.Scheduler.EnforceBudgets()
 }

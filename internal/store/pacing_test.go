@@ -72,7 +72,7 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 	cluster.put("key", "value")
 	store := cluster.waitForLeader().store
 	getRateMiB := func(backlogMiB int64) float64 {
-		store.Scheduler.MeasureGarbage()
+		store.Scheduler.SweepReplicas(store.options.Loop.GetMonotonicTime())
 		return store.Scheduler.ComputeCompactionRate(backlogMiB<<20) / (1 << 20)
 	}
 	store.Erasure.SetPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))

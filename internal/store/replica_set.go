@@ -27,6 +27,17 @@ func (set replicaSet) ListRunningShards() iter.Seq[scheduler.Shard] {
 	}
 }
 
+func (set replicaSet) FindRunningShard(id identity.ShardID) (_ scheduler.Shard, isRunning bool) {
+	if local := set.store.shardsByID[id]; local.isRunning() {
+		return local.getScheduledShard(), true
+	}
+	return scheduler.Shard{}, false
+}
+
+func (store *Store) requestCompaction(local *localShard) {
+	store.Scheduler.RequestCompaction(local.id, &local.schedule)
+}
+
 func (set replicaSet) FindRunningReplica(id identity.ShardID) *replica.Replica {
 	if local := set.store.shardsByID[id]; local != nil {
 		return local.replica

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -45,7 +46,14 @@ func (pacer *pacer) reserveTime(now, cost time.Duration) time.Duration {
 	return pacer.endTime - now
 }
 
+type compactionRequest struct {
+	id    identity.ShardID
+	state *ShardState
+}
+
 type compactionState struct {
+	// requests has the shards with needsCompaction.
+	requests                 []compactionRequest
 	runningCount             int
 	runningBytes, tableBytes int64
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
@@ -91,32 +99,26 @@ func (scheduler *Scheduler) ComputeCompactionRate(backlogByteCount int64) float6
 	return max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
 }
 
-// MeasureGarbage decides whether the shards that are not being compacted hold too much garbage, and
-// whether compactions are urgent.
-func (scheduler *Scheduler) MeasureGarbage() {
-	var tableBytes, garbageBytes int64
-	// A short deadline has no time for a compaction that starts only at the target.
-	erasureTarget := scheduler.Erasure.GetTarget(scheduler.Clock.GetPhysicalTime()).Add(max(minErasureReserve-scheduler.Erasure.GetSlack(), 0))
-	isErasureLate := false
-	for local := range scheduler.Replicas.ListRunningShards() {
-		tree := local.Replica.GetMachine().GetTree()
-		stats := tree.GetStats()
-		heldTimestamp := local.Replica.GetState().GCPolicy.GetHeldTimestamp(local.Span)
-		isErasureLate = isErasureLate || tree.GetErasedThrough() < min(erasureTarget, heldTimestamp)
-		if tableBytes += stats.TableBytes; !local.isCompacting {
-			garbageBytes += stats.GarbageBytes
-		}
-	}
-	state := &scheduler.compactions
+// updateUrgency decides whether the node has too much garbage, and whether compactions are urgent.
+func (scheduler *Scheduler) updateUrgency() {
+	state, totals := &scheduler.compactions, scheduler.sweep.totals
 	wasSpaceNeeded := state.isSpaceNeeded
-	state.tableBytes = tableBytes
+	state.tableBytes = totals.tableBytes
 	state.reclamationDebtBytes = max(state.reclamationDebtBytes-int64(reclamationBytesPerSecond*SweepInterval.Seconds()), 0)
-	state.isSpaceNeeded = scheduler.Disk.IsFull() || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
-	state.isUrgent.Store(state.isSpaceNeeded || isErasureLate)
+	state.isSpaceNeeded = scheduler.Disk.IsFull() || float64(totals.garbageBytes) > maxNodeGarbageFraction*float64(totals.tableBytes)
+	state.isUrgent.Store(state.isSpaceNeeded || totals.lateErasureCount > 0)
 	if state.isSpaceNeeded && !wasSpaceNeeded {
 		for local := range scheduler.Replicas.ListRunningShards() {
-			local.needsCompaction = true
+			scheduler.RequestCompaction(local.ID, local.ShardState)
 		}
+	}
+}
+
+// RequestCompaction makes the scheduler plan the compactions of the shard id again.
+func (scheduler *Scheduler) RequestCompaction(id identity.ShardID, state *ShardState) {
+	if !state.needsCompaction {
+		state.needsCompaction = true
+		scheduler.compactions.requests = append(scheduler.compactions.requests, compactionRequest{id, state})
 	}
 }
 
@@ -129,8 +131,10 @@ func (scheduler *Scheduler) startCompactions() {
 	var candidates []candidate
 	state, physicalTime := &scheduler.compactions, scheduler.Clock.GetPhysicalTime()
 	backlogBytes, options := state.runningBytes, scheduler.getSpaceOptions()
-	for local := range scheduler.Replicas.ListRunningShards() {
-		if !local.needsCompaction || local.isCompacting {
+	for _, request := range state.requests {
+		local, _ := scheduler.Replicas.FindRunningShard(request.id)
+		request.state.needsCompaction = local.ShardState == request.state // A replica that is opened later makes a request.
+		if !request.state.needsCompaction || local.isCompacting {
 			continue
 		}
 		options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
@@ -141,6 +145,7 @@ func (scheduler *Scheduler) startCompactions() {
 			backlogBytes += plan.InputBytes
 		}
 	}
+	state.requests = slices.DeleteFunc(state.requests, func(request compactionRequest) bool { return !request.state.needsCompaction })
 	state.backlogBytes.Store(backlogBytes)
 	for len(candidates) > 0 && state.runningCount < scheduler.CompactionCount {
 		best := slices.MaxFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.plan.Priority, right.plan.Priority) })

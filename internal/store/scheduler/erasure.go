@@ -64,7 +64,7 @@ func (scheduler *Scheduler) advanceErasure(local Shard, physicalTime hlc.Timesta
 	case published.GCThreshold < min(applied.GCThreshold, target), published.GetReadThreshold() < min(applied.GetReadThreshold(), target):
 		local.Replica.RequestCheckpoint()
 	default:
-		local.needsCompaction = true
+		scheduler.RequestCompaction(local.ID, local.ShardState)
 	}
 }
 

@@ -27,7 +27,7 @@ func (scheduler *Scheduler) isSpaceCheckDue(local Shard, isDiskFull bool) bool {
 	if isDiskFull {
 		sweepCount = min(1+scheduler.Replicas.GetShardCount()/maxShardsPerSweep, sweepCount)
 	}
-	return (uint64(local.ID)+scheduler.sweepCount)%uint64(sweepCount) == 0
+	return local.isDue(sweepCount)
 }
 
 // freesSpace ignores a gain that is small for the node, unless a disk is full.
@@ -52,7 +52,7 @@ func (scheduler *Scheduler) reclaimSpace(local Shard) {
 	if !scheduler.isSpaceCheckDue(local, isDiskFull) {
 		return
 	}
-	local.needsCompaction = true
+	scheduler.RequestCompaction(local.ID, local.ShardState)
 	if scheduler.freesSpace(local, local.Replica.GetCheckpointState().GCThreshold, local.Replica.GetState().GCThreshold, isDiskFull) {
 		local.Replica.RequestCheckpoint()
 	}

@@ -21,7 +21,7 @@ import (
 const (
 	// MaintenanceInterval is the period at which the budgets are enforced.
 	MaintenanceInterval = 100 * time.Millisecond
-	// SweepInterval is the period of the work that visits every replica.
+	// SweepInterval is the period of the work that visits the replicas.
 	SweepInterval = 500 * time.Millisecond
 	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
 	leaderQuerySweepCount = 120
@@ -42,15 +42,16 @@ type ShardState struct {
 	nextGCTime                    time.Duration
 	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
 	maxStartTime hlc.Timestamp
+	// sweepNumber is that of the last sweep that has visited the shard, and measured usage.
+	sweepNumber, previousSweepNumber uint64
+	usage                            shardUsage
 }
-
-// RequestCompaction makes the scheduler plan the shard's compactions again.
-func (state *ShardState) RequestCompaction() { state.needsCompaction = true }
 
 // ReplicaSet is the scheduler's view of the node's replicas.
 type ReplicaSet interface {
 	// ListRunningShards yields the shards in a repeatable order.
 	ListRunningShards() iter.Seq[Shard]
+	FindRunningShard(identity.ShardID) (_ Shard, isRunning bool)
 	// FindRunningReplica returns nil if the shard has none.
 	FindRunningReplica(identity.ShardID) *replica.Replica
 	// GetShardCount includes the shards whose replica is stopped.
@@ -103,7 +104,7 @@ type Scheduler struct {
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
 
-	sweepCount     uint64
+	sweep          sweepState
 	clusterVersion uint32
 	compactions    compactionState
 	steps          clockStepFilters
@@ -115,11 +116,11 @@ func (scheduler *Scheduler) AttachStorage(engine *lsm.Engine, log *raftlog.Log, 
 	scheduler.engine, scheduler.log, scheduler.host = engine, log, host
 }
 
-// SweepReplicas visits every running replica. Call it once per SweepInterval.
+// SweepReplicas visits the active replicas and some idle ones. Call it once per SweepInterval.
 func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
-	scheduler.sweepCount++
+	shards := scheduler.startSweep()
 	physicalTime, gcTime := scheduler.Clock.GetPhysicalTime(), scheduler.getGCTime()
-	for local := range scheduler.Replicas.ListRunningShards() {
+	for _, local := range shards {
 		scheduler.advanceErasure(local, physicalTime)
 		scheduler.reclaimSpace(local)
 		if merge := local.Replica.GetMachine().GetTree().PlanTombstoneMerge(); merge != nil {
@@ -128,12 +129,13 @@ func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
 		local.Replica.OfferCatchUp()
 		if local.Replica.IsLeader() {
 			scheduler.ProposeMaintenance(local, gcTime, now)
-		} else if (uint64(local.ID)+scheduler.sweepCount)%leaderQuerySweepCount == 0 {
+		} else if local.isDue(leaderQuerySweepCount) {
 			local.Replica.QueryLeader()
 		}
 	}
-	scheduler.chargeStateMemory()
-	scheduler.MeasureGarbage()
+	scheduler.measureShards(shards)
+	scheduler.chargeStateMemory(shards)
+	scheduler.updateUrgency()
 	scheduler.Scrubber.startStep(now, scheduler.compactions.tableBytes)
 }
 

@@ -18,43 +18,30 @@ type stateMemory struct {
 	cacheBytes int64
 }
 
-// chargeStateMemory updates stateMemory, and checkpoints the replicas that have much unpublished state.
-func (scheduler *Scheduler) chargeStateMemory() {
-	var state stateMemory
-	var replicaCount int64
-	for local := range scheduler.Replicas.ListRunningShards() {
-		replicaCount++
-		machine := local.Replica.GetMachine()
-		results := machine.GetResultStats()
-		tombstoneBytes, unpublishedBytes := machine.GetTree().EstimateTombstoneBytes()
-		state.resultBytes += results.MemoryBytes
-		state.tombstoneBytes += tombstoneBytes
-		if results.UnpublishedBytes+unpublishedBytes > maxUnpublishedStateBytes {
-			local.Replica.RequestCheckpoint()
-		}
-	}
+// chargeStateMemory updates stateMemory, and the limits of shards.
+func (scheduler *Scheduler) chargeStateMemory(shards []Shard) {
+	state := stateMemory{resultBytes: scheduler.sweep.totals.resultBytes, tombstoneBytes: scheduler.sweep.totals.tombstoneBytes}
 	budgets, totalBytes := &scheduler.Budgets, state.resultBytes+state.tombstoneBytes
 	state.cacheBytes = min(totalBytes, budgets.BlockCacheBytes/8) // Indexes and the minimum of decoded blocks may need the rest.
 	scheduler.engine.ReserveCacheBytes(state.cacheBytes - scheduler.stateMemory.cacheBytes)
 	scheduler.stateMemory = state
 	scheduler.compactions.stateBufferBytes.Store(min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4))
-	scheduler.setMemoryLimits(replicaCount)
+	scheduler.setMemoryLimits(shards)
 }
 
 // setMemoryLimits lets each shard's tombstones take what the others leave of the budget. A shard always
 // gets an equal share, so that the purges of one shard cannot block those of another.
-func (scheduler *Scheduler) setMemoryLimits(replicaCount int64) {
+func (scheduler *Scheduler) setMemoryLimits(shards []Shard) {
 	budgets := &scheduler.Budgets
 	freeBytes := budgets.TombstoneBytes - scheduler.stateMemory.tombstoneBytes
-	for local := range scheduler.Replicas.ListRunningShards() {
+	for _, local := range shards {
 		if local.ID.IsSystem() { // The system shards must stay writable.
 			continue
 		}
 		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}
 		if budgets.TombstoneBytes > 0 {
-			usedBytes, _ := local.Replica.GetMachine().GetTree().EstimateTombstoneBytes()
-			shareBytes := budgets.TombstoneBytes / replicaCount
-			limits.TombstoneBytes, limits.UserTombstoneBytes = max(usedBytes+freeBytes, shareBytes), shareBytes/userShareDivisor
+			shareBytes := budgets.TombstoneBytes / scheduler.sweep.totals.shardCount
+			limits.TombstoneBytes, limits.UserTombstoneBytes = max(local.usage.tombstoneBytes+freeBytes, shareBytes), shareBytes/userShareDivisor
 		}
 		local.Replica.SetMemoryLimits(limits)
 	}
