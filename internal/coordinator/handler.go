@@ -24,7 +24,9 @@ type shardHandler struct {
 	request     *coordinatorpb.ShardRequest
 	// shardID is the local shard that held the request's key on arrival, or zero.
 	shardID identity.ShardID
-	respond func(*coordinatorpb.ShardResponse)
+	// mergeGeneration is that of the shard on arrival.
+	mergeGeneration uint64
+	respond         func(*coordinatorpb.ShardResponse)
 }
 
 func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *coordinatorpb.ShardRequest,
@@ -34,6 +36,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	handler := &shardHandler{coordinator: coordinator, request: request, respond: respond}
 	handler.shardID = store.FindShardIn(request.IsSystem, request.Key)
 	route := store.GetRoute(handler.shardID)
+	handler.mergeGeneration = route.GetShard().GetMergeGeneration()
 	switch {
 	case route == nil:
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
@@ -144,9 +147,10 @@ func (handler *shardHandler) readState(span *keyspan.Span, buildResponse func(*s
 }
 
 // finishCovered answers an operation that acted on the span of descriptor, which a split may
-// have shortened since the request arrived.
+// have shortened since the request arrived. A merge may have added keys for whose writes the operation has not waited.
 func (handler *shardHandler) finishCovered(descriptor *pb.ShardDescriptor, response *coordinatorpb.ShardResponse) {
-	if response.Error == nil && !descriptor.GetKeySpan().ContainsKey(handler.request.Key) {
+	if response.Error == nil &&
+		(!descriptor.GetKeySpan().ContainsKey(handler.request.Key) || descriptor.GetMergeGeneration() != handler.mergeGeneration) {
 		response.Error = handler.newWrongShardError()
 	}
 	if response.CoveredEnd == nil {

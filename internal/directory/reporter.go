@@ -55,6 +55,7 @@ func (reporter *reporter) runTick() {
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
 
 	for _, id := range reporter.options.Store.Repair.ListCorruptShards() { // They may know no peer that could remove them.
+		reporter.options.Store.RemoveIfReplaced(id)
 		if newest := reporter.catalog.GetShard(id); newest != nil {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}

@@ -137,3 +137,27 @@ func (tree *Tree) ExtendSpan(spec TreeSpec, gcThreshold, highestTimestamp hlc.Ti
 	_, err := tree.replaceSpans([]TreeSpec{spec}, gcThreshold, highestTimestamp)
 	return err
 }
+
+// ListTombstonesAbove returns the tombstones that committed above timestamp, which is at least the GC threshold. It does no I/O.
+func (tree *Tree) ListTombstonesAbove(timestamp hlc.Timestamp) []tombstone.Tombstone {
+	if view := tree.peekView(); view != nil {
+		return listTombstonesAbove(view.tombstones, timestamp)
+	}
+	return nil
+}
+
+// HasVersions reports whether the tree may store a version within its span. It does no I/O.
+func (tree *Tree) HasVersions() bool {
+	view := tree.peekView()
+	if view == nil || len(view.tables) > 0 {
+		return true
+	}
+	isFound := false
+	for _, buffer := range view.buffers {
+		buffer.sampleEntries(1, func(*table.Entry, float64) bool {
+			isFound = true
+			return false
+		})
+	}
+	return isFound
+}

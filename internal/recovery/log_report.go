@@ -55,6 +55,8 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 type purgeTracker struct {
 	span                                 keyspan.Span
 	highestTimestamp, committedTimestamp uint64
+	// freezeTimestamp is zero unless the shard is frozen. Above it, the target of the merge may have applied purges of its keys.
+	freezeTimestamp uint64
 	// finished has the writes with a Finish, which follows the resolution of all their parts.
 	prepared, pending, finished map[string]bool
 	uncommitted                 []string
@@ -65,6 +67,7 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 	tracker := &purgeTracker{
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
+		freezeTimestamp: state.Merge.GetFreezeTimestamp(),
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -100,6 +103,7 @@ func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
 func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
 	for _, command := range commands {
 		tracker.observeCommand(command)
+		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
 	}
 	tracker.highestTimestamp = max(tracker.highestTimestamp, timestamp)
 	if isCommitted {
@@ -147,7 +151,7 @@ func (tracker *purgeTracker) getContents() *recoverypb.Contents {
 	}
 	return &recoverypb.Contents{
 		HighestTimestamp: tracker.highestTimestamp, PreparedPurges: listUnfinished(tracker.prepared), PendingPurges: listUnfinished(tracker.pending),
-		CommittedTimestamp: tracker.committedTimestamp, UncommittedPurges: slices.Clone(tracker.uncommitted),
+		CommittedTimestamp: tracker.getKeptTimestamp(), UncommittedPurges: slices.Clone(tracker.uncommitted),
 		UndonePurgeIds: tracker.undoneIDs,
 	}
 }

@@ -69,7 +69,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	sources := selectSources(logs)
+	sources := selectSources(logs, listDescriptors(logs, known))
 	for _, source := range sources {
 		reserveIDs(plan, source.plan.Shard)
 		known = append(known, source.plan.Shard)
@@ -141,7 +141,10 @@ func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.S
 		for _, segment := range newest.GetSegments(gap) {
 			descriptor := segment.Route.GetShard()
 			isPlanned := slices.ContainsFunc(shards, func(planned *recoverypb.ShardPlan) bool { return planned.Shard.Id == descriptor.GetId() })
-			if descriptor == nil || isPlanned || !gap.ContainsSpan(segment.Span) || !segment.Span.Equal(descriptor.GetKeySpan()) {
+			isWholeShard := descriptor != nil && !isPlanned && gap.ContainsSpan(segment.Span) && segment.Span.Equal(descriptor.GetKeySpan())
+			if !isWholeShard && descriptor.GetMergeGeneration() != 0 {
+				descriptor = describeLostSource(plan, descriptor, segment.Span.Intersect(gap))
+			} else if !isWholeShard {
 				return fmt.Errorf("%w: no node that answers knows the shard of the keys %s", ErrNoQuorum, segment.Span.Intersect(gap))
 			}
 			shards = append(shards, &recoverypb.ShardPlan{Shard: descriptor})

@@ -91,12 +91,15 @@ type sourceSelector struct {
 	// isSplitOff has the shards whose source is a split in another log.
 	isSplitOff map[uint64]bool
 	sources    []*source
+	// descriptors are those of listDescriptors.
+	descriptors []*pb.ShardDescriptor
 }
 
 // selectSources returns a source for each shard that has a usable voter, or that the split in another source creates.
 // Their spans may overlap, and may leave gaps.
-func selectSources(logs []*Log) []*source {
+func selectSources(logs []*Log, descriptors []*pb.ShardDescriptor) []*source {
 	selector := sourceSelector{isSplitOff: map[uint64]bool{}, logsByShard: map[uint64][]*Log{}, logsByNode: map[identity.NodeID][]*Log{}}
+	selector.descriptors = descriptors
 	for _, log := range logs {
 		selector.logsByShard[log.ShardId] = append(selector.logsByShard[log.ShardId], log)
 		selector.logsByNode[log.GetNode()] = append(selector.logsByNode[log.GetNode()], log)
@@ -117,6 +120,9 @@ func (selector *sourceSelector) listUsableVoters(shardID uint64) (voters []*Log)
 		if !log.IsUsable {
 			continue
 		}
+		if offset := findDisprovedFinish(log, log.Shard, selector.descriptors); offset >= 0 {
+			log = cutBeforeChange(log, offset)
+		}
 		log = cutBeforeRemoval(log)
 		if findMember(getLoggedDescriptor(log), log).IsVoter() {
 			voters = append(voters, log)
@@ -130,12 +136,16 @@ func (selector *sourceSelector) listUsableVoters(shardID uint64) (voters []*Log)
 func cutBeforeRemoval(log *Log) *Log {
 	for offset, change := range log.Changes {
 		if change.Index > log.CommitIndex && findMember(projectChanges(log.Shard, log.Changes[:offset+1], 0).descriptor, log) == nil {
-			cut := proto.CloneOf(log)
-			cut.LastIndex, cut.Changes, cut.Contents = change.Index-1, log.Changes[:offset], change.Contents
-			return cut
+			return cutBeforeChange(log, offset)
 		}
 	}
 	return log
+}
+
+func cutBeforeChange(log *Log, offset int) *Log {
+	cut, change := proto.CloneOf(log), log.Changes[offset]
+	cut.LastIndex, cut.Changes, cut.Contents = change.Index-1, log.Changes[:offset], change.Contents
+	return cut
 }
 
 func (selector *sourceSelector) addSource(usable *Log, generation, commitIndex uint64) {
@@ -149,7 +159,7 @@ func (selector *sourceSelector) addSource(usable *Log, generation, commitIndex u
 		contents = extendContents(contents, extension.Contents)
 	}
 	projected := projectChanges(usable.Shard, changes, commitIndex)
-	plan.Shard, generation = projected.descriptor, max(generation, projected.committedGeneration)
+	plan.Shard, generation = projected.descriptor, max(generation, projected.committedGeneration, projected.descriptor.MergeGeneration)
 	children := projected.children
 	for _, child := range children {
 		if !slices.ContainsFunc(usable.Changes, func(change *recoverypb.Change) bool { return change.Contents == child.Contents }) {
@@ -213,7 +223,8 @@ func (selector *sourceSelector) findExtension(usable *Log) *Log {
 	extensions := slices.DeleteFunc(slices.Clone(selector.logsByShard[usable.ShardId]), func(log *Log) bool {
 		return log.IsUsable || log.LastIndex <= usable.LastIndex || log.GetPosition(usable.LastIndex).Compare(usable.GetLastEntry()) != 0 ||
 			!findMember(descriptor, log).IsVoter() || slices.ContainsFunc(log.Changes, changesReplicas) ||
-			slices.ContainsFunc(selector.logsByNode[log.GetNode()], blocksSnapshot)
+			slices.ContainsFunc(selector.logsByNode[log.GetNode()], blocksSnapshot) ||
+			findDisprovedFinish(log, descriptor, selector.descriptors) >= 0
 	})
 	if len(extensions) == 0 {
 		return nil

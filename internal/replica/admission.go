@@ -91,6 +91,9 @@ func (proposer *proposer) answerRetry(id tombstone.RequestID, request *pb.WriteR
 // checkWrite reports why a leader cannot accept a client's write now.
 func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
 	replica := proposer.replica
+	if failure := replica.checkWriteDuringMerge(isCrossShard); failure != nil {
+		return failure
+	}
 	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
 	}

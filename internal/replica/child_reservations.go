@@ -12,19 +12,23 @@ import (
 func (applier *applier) reserveChildren(entry raft.Entry) (mustWait bool) {
 	replica := applier.replica
 	host, record := replica.host, replica.rejoin.getRejoinRecord()
-	if header, _ := shard.ReadEntryHeader(entry); !header.ChangesDescriptor || !record.IsIntact || len(applier.reservedChildren) > 0 {
+	if header, _ := shard.ReadEntryHeader(entry); !header.ChangesDescriptor || len(applier.reservedChildren) > 0 {
 		return false
 	}
 	_, commands, err := shard.DecodeEntry(entry)
 	if err != nil {
 		return false // The apply reports it.
 	}
+	var existingIDs []uint64
 	for _, id := range commands[0].GetSplit().GetShardIds() {
 		key := raftlog.GroupKey{ShardID: identity.ShardID(id), ReplicaID: replica.id}
-		if !host.Listener.IsRemoved(key.ShardID, key.ReplicaID) && host.Log.ReserveGroup(key, record.RejoinTimestamp) {
+		if replica.merge.hasShard != nil && replica.merge.hasShard(key.ShardID) {
+			existingIDs = append(existingIDs, id)
+		} else if record.IsIntact && !host.Listener.IsRemoved(key.ShardID, key.ReplicaID) && host.Log.ReserveGroup(key, record.RejoinTimestamp) {
 			applier.reservedChildren = append(applier.reservedChildren, key)
 		}
 	}
+	replica.machine.SetExistingChildren(existingIDs)
 	if len(applier.reservedChildren) == 0 {
 		return false
 	}

@@ -67,7 +67,7 @@ type VoterStatus struct {
 
 // GetVoterStatus returns false if the replica may have forgotten entries that it acknowledged.
 func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
-	if replica.isClosed || !replica.rejoin.IsCurrent() {
+	if replica.isClosed || !replica.rejoin.IsCurrent() || replica.isExcludedFromPolls() {
 		return VoterStatus{}, false
 	}
 	generation := replica.state.Descriptor.Generation

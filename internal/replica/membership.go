@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // learnerTimeout is how long a learner's node may be down before the leader abandons its move.
@@ -79,6 +80,9 @@ func (replica *Replica) cacheMemberIDs() {
 
 // adoptDescriptor makes the replica follow the descriptor that it has just applied.
 func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
+	if replica.adoptMergeStep() {
+		return
+	}
 	if !bytes.Equal(replica.state.Descriptor.GetKeySpan().End, previous.GetKeySpan().End) {
 		replica.host.stats.Splits++
 		replica.checkpoint.published = replica.state
@@ -153,9 +157,9 @@ func (proposer *proposer) proposeReplicas(replicas []*pb.ReplicaDescriptor, done
 	proposer.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: change}}, done)
 }
 
-// Split moves [keys[i], keys[i+1]) to the new shard shardIDs[i].
-func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done func(*pb.Error)) {
-	if failure := replica.checkDescriptorChange(); failure != nil {
+// Split moves [keys[i], keys[i+1]) to the new shard shardIDs[i]. boundary may be nil.
+func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, boundary *shardpb.Boundary, done func(*pb.Error)) {
+	if failure := replica.checkSplitOrMove(); failure != nil {
 		done(failure)
 		return
 	}
@@ -164,6 +168,10 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 		return
 	}
 	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: replica.state.GCPolicy.HasHoldBounds(keys)}
+	// The bound of a hold lasts as long as the hold, because shards with different holds do not merge.
+	if version.ShardMerges.IsEnabled(replica.state.ClusterVersion) && !split.IsAtHoldBounds {
+		split.Boundary = boundary
+	}
 	for _, id := range shardIDs {
 		split.ShardIds = append(split.ShardIds, uint64(id))
 	}
@@ -173,7 +181,7 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 // AddReplica adds a learner on node, in place of any other learner. The leader then makes it a voter
 // and removes the voter replaces, so the number of voters never changes. done runs when the learner is added.
 func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
-	failure := replica.checkDescriptorChange()
+	failure := replica.checkSplitOrMove()
 	descriptor := replica.state.Descriptor
 	switch {
 	case failure != nil:

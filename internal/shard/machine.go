@@ -46,6 +46,7 @@ type Machine struct {
 	ownsRecords bool
 	// existingChildIDs are those of SetExistingChildren.
 	existingChildIDs []uint64
+	appliedMergeStep shardpb.MergeStep_Kind
 	// tombstones are applied, but not yet in the tree. They are inserted together.
 	tombstones []tombstone.Tombstone
 }
@@ -73,7 +74,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 
 func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTable) lsm.TreeSpec {
 	return lsm.TreeSpec{
-		ShardID: state.Descriptor.GetShardID(), ReplicaID: replicaID, Span: state.Descriptor.GetKeySpan(), Metadata: encodeMetadata(state, results),
+		ShardID: state.Descriptor.GetShardID(), ReplicaID: replicaID, Span: state.GetStoredSpan(), Metadata: encodeMetadata(state, results),
 	}
 }
 

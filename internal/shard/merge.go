@@ -93,6 +93,8 @@ func (state *State) CheckMergeStep(step *shardpb.MergeStep) *pb.Error {
 		isAllowed = state.Merge == nil && !state.HasUnresolvedWrites()
 	case shardpb.MergeStep_KIND_UNFREEZE:
 		isAllowed = isSameMerge || !state.IsFrozen()
+	case shardpb.MergeStep_KIND_KEEP_BOUNDARY:
+		isAllowed = step.Id != 0 && state.Boundary.GetMarkTimestamp() == step.Id
 	case shardpb.MergeStep_KIND_UNSPECIFIED:
 	}
 	if isAllowed {
@@ -124,19 +126,30 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 		next.Merge.Phase = MergeCancelled
 		err = machine.changeStoredSpan(&next)
 	case shardpb.MergeStep_KIND_FREEZE:
-		next.Merge.Phase = MergeFrozen
+		next.Merge.Phase, next.Merge.FreezeTimestamp = MergeFrozen, uint64(timestamp)
 	case shardpb.MergeStep_KIND_UNFREEZE: // The new generation also refuses a delayed FREEZE.
 		next.Merge = machine.state.Merge
 		if next.IsFrozen() {
 			next.Merge = nil
 		}
+	case shardpb.MergeStep_KIND_KEEP_BOUNDARY:
+		next.Merge, next.Boundary = machine.state.Merge, copyWithoutPurge(next.Boundary)
 	default:
 		next.Merge = nil
 	}
 	if err == nil {
 		machine.state = next
 	}
+	if err == nil && step.Generation != 0 {
+		machine.appliedMergeStep = step.Kind
+	}
 	return err
+}
+
+// TakeAppliedMergeStep returns the step that has changed the descriptor since the last call, if any. It belongs to the writer.
+func (machine *Machine) TakeAppliedMergeStep() (kind shardpb.MergeStep_Kind) {
+	kind, machine.appliedMergeStep = machine.appliedMergeStep, shardpb.MergeStep_KIND_UNSPECIFIED
+	return kind
 }
 
 // changeStoredSpan checkpoints next, whose stored span differs from the tree's.

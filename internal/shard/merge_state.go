@@ -65,6 +65,13 @@ func (state *State) addSourceState(source *State) {
 	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
+	if boundary := state.Boundary; boundary.GetPurgeTimestamp() != 0 && len(boundary.PurgeEnd) == 0 { // It covers the target's keys.
+		state.Boundary = proto.CloneOf(boundary)
+		state.Boundary.PurgeEnd = source.Descriptor.Start
+		if source.Boundary.GetPurgeTimestamp() != 0 {
+			state.Boundary.PurgeEnd = source.Boundary.PurgeEnd
+		}
+	}
 	state.Seals = state.Seals.AppendSet(source.Seals)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)
 	state.SealRemovals = slices.Concat(state.SealRemovals, source.SealRemovals)

@@ -51,7 +51,7 @@ func TestLeaderRefusesADescriptorChangeWhileAnotherIsUnapplied(t *testing.T) {
 		leader := scenario.listVoters()[0]
 		scenario.startMove()
 		failure := scenario.waitForCall(func(done func(*pb.Error)) {
-			leader.process.Post(func() { leader.findReplica(firstShard).Split([][]byte{makeKey(3)}, []identity.ShardID{100}, done) })
+			leader.process.Post(func() { leader.findReplica(firstShard).Split([][]byte{makeKey(3)}, []identity.ShardID{100}, nil, done) })
 		})
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.GetCode())
 	})
@@ -62,7 +62,7 @@ func TestReplicaForgetsADescriptorChangeThatIsOverwritten(t *testing.T) {
 		leader := scenario.listVoters()[0]
 		deposed, term := leader.findReplica(firstShard), scenario.getTerm(leader, firstShard)
 		scenario.isolateMachines(leader)
-		leader.process.Post(func() { deposed.Split([][]byte{makeKey(3)}, []identity.ShardID{100}, func(*pb.Error) {}) })
+		leader.process.Post(func() { deposed.Split([][]byte{makeKey(3)}, []identity.ShardID{100}, nil, func(*pb.Error) {}) })
 		scenario.runFor(2 * time.Second)
 		require.True(scenario.t, deposed.Inspect().HasUnappliedChange)
 		scenario.world.Heal()

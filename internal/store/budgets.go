@@ -45,6 +45,8 @@ type Budgets struct {
 	OpenTableCount int
 	// ScrubPeriod is the time in which the node verifies the checksums of all its tables.
 	ScrubPeriod time.Duration
+	// MergeChunkBytes is the size of the entries that copy a shard for a merge, or zero for the default.
+	MergeChunkBytes int
 }
 
 // DivideMemory returns the budgets of a node whose heap may use memoryBytes. Half is left for

@@ -31,6 +31,8 @@ type localShard struct {
 	replicaID identity.ReplicaID
 	span      keyspan.Span
 	state     shardState
+	// mergeGeneration is the last one that observeMerge has followed.
+	mergeGeneration uint64
 	// replica is nil in every state but shardRunning.
 	replica *replica.Replica
 	// corruption is set in shardCorrupt, and stays through shardBusy until a replica is opened.

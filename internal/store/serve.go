@@ -24,7 +24,7 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 	key := getRoutingKey(request)
 	local := store.dataShards.findShard(key)
 	if local == nil {
-		respond(&pb.Response{Error: store.newUnknownKeyError()})
+		respond(&pb.Response{Error: store.addMergedRoute(store.newUnknownKeyError(), key)})
 		return
 	}
 	if failure := store.Repair.Adoption.CheckShard(local.id); failure != nil {
@@ -222,10 +222,17 @@ const splitBufferDivisor = 256
 
 // Split moves [keys[i], keys[i+1]) of a shard that this node leads to the new shard shardIDs[i].
 func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identity.ShardID, done func(*pb.Error)) {
+	store.SplitWithBoundary(id, keys, shardIDs, nil, done)
+}
+
+// SplitWithBoundary is Split for new shards that record boundary, which may be nil.
+func (store *Store) SplitWithBoundary(id identity.ShardID, keys [][]byte, shardIDs []identity.ShardID, boundary *shardpb.Boundary,
+	done func(*pb.Error),
+) {
 	if target, failure := store.findReplica(id); failure != nil {
 		done(failure)
 	} else {
-		target.FlushBeforeSplit(store.options.Budgets.WriteBufferBytes/splitBufferDivisor, func() { target.Split(keys, shardIDs, done) })
+		store.FlushReplicas(target, func() { target.Split(keys, shardIDs, boundary, done) })
 	}
 }
 

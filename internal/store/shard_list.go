@@ -9,7 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// shardList holds the local shards of one key space. They are sorted by start key, and never overlap.
+// shardList holds the local shards of one key space. They are sorted by start key, and overlap only after a merge.
 // It is copied on write, for the sake of running iterations.
 type shardList []*localShard
 
@@ -40,18 +40,19 @@ func (store *Store) getRoutes(isSystem bool) *routing.Cache {
 	return store.options.Routes
 }
 
-// findOverlap returns another shard of the descriptor's key space whose span overlaps the descriptor's, or nil.
-func (store *Store) findOverlap(descriptor *pb.ShardDescriptor) *localShard {
+// listOverlaps returns the other shards of the descriptor's key space that start in its span, or directly precede and overlap it.
+func (store *Store) listOverlaps(descriptor *pb.ShardDescriptor) (overlaps []*localShard) {
 	shards, span := *store.getShardList(descriptor.GetShardID().IsSystem()), descriptor.GetKeySpan()
-	for _, local := range shards[max(shards.countStartingThrough(span.Start)-1, 0):] {
+	first := sort.Search(len(shards), func(index int) bool { return bytes.Compare(shards[index].span.Start, span.Start) >= 0 })
+	for _, local := range shards[max(first-1, 0):] {
 		if !span.EndsAfter(local.span.Start) {
 			break
 		}
 		if local.id != descriptor.GetShardID() && local.span.Overlaps(span) {
-			return local
+			overlaps = append(overlaps, local)
 		}
 	}
-	return nil
+	return overlaps
 }
 
 // FindShardIn returns the system shard or the data shard whose local replica contains key, or zero.

@@ -42,7 +42,8 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return reply
 	}
 	// The other replica has yet to apply a split, or to learn of its removal.
-	if other := store.findOverlap(incoming.State.Descriptor); other != nil {
+	if overlaps := store.listOverlaps(incoming.State.Descriptor); len(overlaps) > 0 {
+		other := overlaps[0]
 		if other.isRunning() {
 			other.replica.QueryLeader()
 		}
@@ -51,7 +52,7 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 	switch {
 	case store.hasFailed:
 		return snapshot.MakeRefusal("the node has failed")
-	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID):
+	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID), store.IsReplaced(incoming.State.Descriptor):
 		return snapshot.MakeRefusal("the replica has been removed from its shard")
 	case store.Disk.IsFull() && local == nil:
 		if incoming.IsFromLeader {
@@ -110,9 +111,10 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 		return
 	}
 	local := store.shardsByID[incoming.Spec.ShardID]
-	isNew := local == nil
+	isNew, served := local == nil, incoming.Spec
+	served.Span = incoming.State.Descriptor.GetKeySpan() // The target of a merge stores more keys.
 	if isNew {
-		local = store.reserveShard(incoming.Spec.ShardID, incoming.Spec.ReplicaID, incoming.Spec.Span)
+		local = store.reserveShard(incoming.Spec.ShardID, incoming.Spec.ReplicaID, served.Span)
 	}
 	previous := local.replica
 	install := func() {
@@ -176,9 +178,14 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 	}
 	store.stopReplica(local, func() {
 		if isNew {
-			store.skippedSplits.ReserveSkippedChild(incoming.Spec, install)
+			store.skippedSplits.ReserveSkippedChild(served, install)
 		} else {
-			store.skippedSplits.RecordSkippedSplit(previous, incoming.Spec.Span, install)
+			store.skippedSplits.RecordSkippedSplit(previous, served.Span, install)
+			if previous != nil { // After a merge, children may have run beside it.
+				for _, child := range store.listOverlaps(previous.GetMachine().GetState().Descriptor) {
+					store.skippedSplits.RemoveKeys(child.getTreeSpec())
+				}
+			}
 		}
 	})
 }

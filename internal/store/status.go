@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
@@ -19,6 +20,8 @@ type ReplicaInfo struct {
 	RequestCount uint64
 	// GCThreshold is the lowest readable timestamp.
 	GCThreshold hlc.Timestamp
+	// Boundary may be nil.
+	Boundary *shardpb.Boundary
 }
 
 // Stats describes the store. Counters start with the process.
@@ -43,13 +46,23 @@ type Stats struct {
 func (store *Store) ListReplicas() []ReplicaInfo {
 	infos := make([]ReplicaInfo, 0, len(store.shardsByID))
 	for local := range store.listReplicas() {
-		tree := local.replica.GetMachine().GetTree().GetStats()
-		infos = append(infos, ReplicaInfo{
-			GCThreshold: local.replica.GetState().GetReadThreshold(),
-			Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
-		})
+		infos = append(infos, local.describeReplica())
 	}
 	return infos
+}
+
+// DescribeReplica describes the running replica of a shard.
+func (store *Store) DescribeReplica(id identity.ShardID) ReplicaInfo {
+	return store.shardsByID[id].describeReplica()
+}
+
+func (local *localShard) describeReplica() ReplicaInfo {
+	tree := local.replica.GetMachine().GetTree().GetStats()
+	return ReplicaInfo{
+		GCThreshold: local.replica.GetState().GetReadThreshold(),
+		Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
+		Boundary: local.replica.GetState().Boundary,
+	}
 }
 
 // GetPutRefusal returns why a shard that this node leads would refuse a put now, or nothing.

@@ -251,7 +251,7 @@ func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
 	local := store.reserveShard(found.ShardID, found.ReplicaID, found.Span)
 	local.state, local.corruption.cause = shardCorrupt, cause
 	if checkpoint, err := shard.ReadCheckpointState(found.Metadata); err == nil {
-		local.corruption.descriptor = checkpoint.Descriptor
+		local.corruption.descriptor, local.span = checkpoint.Descriptor, checkpoint.Descriptor.GetKeySpan()
 	}
 }
 

@@ -12,29 +12,35 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery"
 )
 
-// Catalog is a set of immutable records. No record is ever removed.
+// Catalog is a set of immutable records. Only those of merged shards are removed.
 type Catalog struct {
 	records ChangeLog[Key, *directorypb.Record]
 	// nodeIDs and shardIDs are sorted.
 	nodeIDs  []identity.NodeID
 	shardIDs []identity.ShardID
+	// idsByStart has the shards in the order of compareStarts.
+	idsByStart []identity.ShardID
 }
 
 // New returns an empty Catalog.
 func New() *Catalog { return new(Catalog) }
 
 // Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
-func (catalog *Catalog) Put(record *directorypb.Record) {
+// It returns the shards that record has replaced, and so removed.
+func (catalog *Catalog) Put(record *directorypb.Record) (removedIDs []identity.ShardID) {
+	removedIDs = catalog.removeReplacedShards(record.Shard)
 	key := GetKey(record)
 	if !catalog.records.Put(key, record.Sequence, record) {
-		return
+		return removedIDs
 	}
 	switch key.kind {
 	case kindNode:
 		catalog.nodeIDs = insertSorted(catalog.nodeIDs, identity.NodeID(key.id))
 	case kindShard:
 		catalog.shardIDs = insertSorted(catalog.shardIDs, identity.ShardID(key.id))
+		catalog.idsByStart = slices.Insert(catalog.idsByStart, catalog.searchStart(record.Shard), identity.ShardID(key.id))
 	}
+	return removedIDs
 }
 
 func insertSorted[T cmp.Ordered](values []T, value T) []T {
@@ -77,7 +83,7 @@ func (catalog *Catalog) GetShard(shardID identity.ShardID) *pb.ShardDescriptor {
 // NewMissingShardError describes a shard without a record. A split may be about to report it.
 func (catalog *Catalog) NewMissingShardError(shardID identity.ShardID) *pb.Error {
 	if shardID.GetSerialNumber() < catalog.GetCluster().GetNextShardId() {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is not known to the directory yet, or its split failed", shardID)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is not known to the directory yet, or its split failed, or it was merged", shardID)
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d does not exist", shardID)
 }

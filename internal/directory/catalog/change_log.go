@@ -36,6 +36,14 @@ func (log *ChangeLog[Key, Value]) Put(key Key, sequence uint64, value Value) boo
 	return previous == nil
 }
 
+// Remove drops key. GetLastSequence does not decrease.
+func (log *ChangeLog[Key, Value]) Remove(key Key) {
+	if entry := log.latest[key]; entry != nil {
+		*entry = change[Value]{sequence: entry.sequence, isSuperseded: true}
+		delete(log.latest, key)
+	}
+}
+
 // Get returns the latest value of key, or the zero value.
 func (log *ChangeLog[Key, Value]) Get(key Key) (value Value) {
 	if entry := log.latest[key]; entry != nil {

@@ -394,7 +394,9 @@ func encodeRecord(record *directorypb.Record) []byte {
 }
 
 func (service *Service) applyRecord(record *directorypb.Record) {
-	service.catalog.Put(record)
+	for _, id := range service.catalog.Put(record) {
+		service.forgetShard(id)
+	}
 	if record.Copysets == nil && record.Fences == nil {
 		service.encodedRecords.Put(catalog.GetKey(record), record.Sequence, encodeRecord(record))
 	}

@@ -89,6 +89,7 @@ func (transaction *transaction) editNode(id identity.NodeID) *directorypb.NodeRe
 
 // finish returns the records in sequence order. They include the cluster record.
 func (transaction *transaction) finish() []*directorypb.Record {
+	transaction.deleteReplacedShards()
 	transaction.editCluster()
 	return slices.SortedFunc(maps.Values(transaction.records), func(left, right *directorypb.Record) int {
 		return cmp.Compare(left.Sequence, right.Sequence)
@@ -96,7 +97,8 @@ func (transaction *transaction) finish() []*directorypb.Record {
 }
 
 func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
-	if transaction.get(catalog.GetShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
+	if transaction.get(catalog.GetShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation ||
+		transaction.catalog.IsReplaced(descriptor) {
 		return
 	}
 	transaction.put(&directorypb.Record{Shard: descriptor})

@@ -82,7 +82,7 @@ type LeaderRequest struct {
 	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// A follower has passed the request on.
 	IsRelayed bool `protobuf:"varint,3,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	// Merge the next shard into this one, and respond with the outcome.
+	// Begin to merge the next shard into this one.
 	Offer *Offer `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	// Fail unless the shard could be the source of a merge with a target that has this policy.
 	CheckSource *shardpb.GCPolicy `protobuf:"bytes,5,opt,name=check_source,json=checkSource,proto3" json:"check_source,omitempty"`
@@ -485,10 +485,8 @@ type Response struct {
 	// The receiver's route of the request's key.
 	Route *tidemarkpb.Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// For read: a COPY step or, if nothing remains of a frozen source, a FINISH step, and the position after it.
-	Step   *shardpb.MergeStep `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Cursor *Cursor            `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// For check_source: the shard's size.
-	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Step          *shardpb.MergeStep `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Cursor        *Cursor            `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,13 +549,6 @@ func (x *Response) GetCursor() *Cursor {
 	return nil
 }
 
-func (x *Response) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
 var File_internal_merge_mergepb_merge_proto protoreflect.FileDescriptor
 
 const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
@@ -595,13 +586,12 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\rkey_timestamp\x18\t \x01(\x06R\fkeyTimestamp\"f\n" +
 	"\fVoterRequest\x12*\n" +
 	"\x11prepare_target_id\x18\x01 \x01(\x04R\x0fprepareTargetId\x12*\n" +
-	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\"\xd9\x01\n" +
+	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\"\xc3\x01\n" +
 	"\bResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x120\n" +
 	"\x04step\x18\x03 \x01(\v2\x1c.tidemark.shard.v1.MergeStepR\x04step\x121\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes*a\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x19.tidemark.merge.v1.CursorR\x06cursor*a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_COMMAND\x10\x01\x12\x0f\n" +

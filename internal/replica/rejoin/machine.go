@@ -140,6 +140,11 @@ func (machine *Machine) IsCurrentAfterSplit(generation uint64) bool {
 	return machine.isCurrent && generation > machine.witnessGeneration
 }
 
+// ExcludeSplitsThrough keeps the children up to generation from starting as Current, because they may have run on this node already.
+func (machine *Machine) ExcludeSplitsThrough(generation uint64) {
+	machine.witnessGeneration = max(machine.witnessGeneration, generation)
+}
+
 // Step handles event, and returns the actions that the host must perform in order.
 func (machine *Machine) Step(view *View, event Event) []Action {
 	switch event := event.(type) {

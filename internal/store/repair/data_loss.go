@@ -108,8 +108,16 @@ func (record *LossRecord) InheritCompleteness(id identity.ShardID, span keyspan.
 	}
 }
 
+// ExtendCompleteSpan adds the keys that a merge has given a complete shard, none of whose later children has existed yet.
+func (record *LossRecord) ExtendCompleteSpan(id identity.ShardID, span keyspan.Span) {
+	if record.hasLoss && record.IsComplete(id) && !record.completeShards[id].ContainsSpan(span) {
+		record.completeShards[id], record.isChanged = span, true
+	}
+}
+
 // RemoveShard drops a shard that the node no longer holds.
 func (record *LossRecord) RemoveShard(id identity.ShardID) {
+	record.isChanged = record.isChanged || record.isListed(id) // Its bounds may be purged keys.
 	delete(record.completeShards, id)
 	delete(record.unsavedShards, id)
 	delete(record.offeredShards, id)

@@ -186,7 +186,7 @@ func (receiver *Receiver) beginSnapshot(from identity.NodeID, chunk *storepb.Sna
 		transferID: chunk.TransferId, sender: from, senderBoot: receiver.Transport.GetBootID(from), earlyChunks: map[uint64]func(){},
 		IsFromLeader: chunk.IsFromLeader, State: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough),
 		unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
-		Spec:                lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()},
+		Spec:                lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.GetStoredSpan()},
 		SenderTerm:          chunk.SenderTerm,
 	}
 	if reply := receiver.Installer.CheckSnapshot(incoming); reply != nil {

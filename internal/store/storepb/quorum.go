@@ -11,10 +11,10 @@ import (
 
 // CountsFor reports whether the report, from a replica that holds a key of descriptor, speaks for
 // that shard's replica id. A replica that lags counts, even one that has yet to split the shard off:
-// it has acknowledged nothing that its report omits.
+// it has acknowledged nothing that its report omits. A replica from before the shard's last merge may be that of its source.
 func (report *VoterReport) CountsFor(descriptor *pb.ShardDescriptor, id identity.ReplicaID) bool {
 	return report != nil && identity.ReplicaID(report.ReplicaId) == id && report.MinGeneration <= descriptor.Generation &&
-		(report.ShardId == descriptor.Id || report.CoversChildren)
+		(report.ShardId == descriptor.Id || report.CoversChildren && report.MergeGeneration == descriptor.MergeGeneration)
 }
 
 // HasQuorum reports whether the reports cover every timestamp that the shard had committed before

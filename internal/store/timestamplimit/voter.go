@@ -50,7 +50,7 @@ func (reporter *VoterReporter) MakeVoterReport(voter *replica.Replica) *storepb.
 		Term: status.Term, LeaderFloor: uint64(status.LeaderFloor), LastIndex: status.LastIndex, LastTerm: status.LastTerm,
 		IsVoter: status.IsVoter, CanLead: reporter.Host.Liveness.CanLead(reporter.Host.Node), RejoinChecksum: status.RejoinChecksum,
 		Incarnation: uint64(status.Own.Incarnation), RejoinTimestamp: uint64(status.Own.Timestamp), Rejoins: status.Rejoins,
-		RolesVersion: voter.GetRolesVersion(),
+		RolesVersion: voter.GetRolesVersion(), MergeGeneration: voter.GetState().Descriptor.MergeGeneration,
 	}
 	if clock := reporter.Host.Clock; clock.HasReference() {
 		report.ClockTimestamp = uint64(clock.GetReferenceTime())

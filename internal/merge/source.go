@@ -1,0 +1,181 @@
+package merge
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/merge/mergepb"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	defaultChunkBytes = 512 << 10
+	// maxMetadataBytes bounds the seals and results of a source, which FINISH carries.
+	maxMetadataBytes = 8 << 20
+	// gcPauseDuration is how long a source keeps its thresholds after a request of its target.
+	gcPauseDuration = 2 * time.Second
+)
+
+// checkSource fails unless the shard of leader could merge into a target with policy.
+func (service *Service) checkSource(leader *replica.Replica, policy *shardpb.GCPolicy) *mergepb.Response {
+	failure := cmp.Or(service.checkShard(leader), comparePolicies(leader.GetState(), policy), checkMetadataSize(leader))
+	if failure == nil {
+		leader.PauseGC(gcPauseDuration)
+	}
+	return &mergepb.Response{Error: failure}
+}
+
+func comparePolicies(source *shard.State, targetPolicy *shardpb.GCPolicy) *pb.Error {
+	if source.GetOwnGCPolicy().HasSameEffect(targetPolicy) {
+		return nil
+	}
+	return newRefusal("shard %d and the previous one have different holds, load jobs or histories", source.Descriptor.Id)
+}
+
+func checkMetadataSize(leader *replica.Replica) *pb.Error {
+	if byteCount := leader.GetMachine().EstimateMetadataBytes(); byteCount > maxMetadataBytes {
+		return newRefusal("shard %d has %d bytes of seals and results of recent writes, and a merge carries at most %d",
+			leader.GetShardID(), byteCount, maxMetadataBytes)
+	}
+	return nil
+}
+
+// isSourceOf reports whether the shard is as merge found it, or frozen by it.
+func isSourceOf(state *shard.State, merge *shardpb.Merge) bool {
+	return state.Descriptor.Id == merge.GetSource().GetId() &&
+		(state.Descriptor.Generation == merge.Source.Generation || state.IsFrozen() && state.Merge.Id == merge.Id)
+}
+
+func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, respond func(*mergepb.Response)) {
+	state, id := leader.GetState(), leader.GetShardID()
+	fail := func(failure *pb.Error) { respond(&mergepb.Response{Error: failure}) }
+	if !isSourceOf(state, read.Merge) || read.Cursor == nil || !leader.IsReadyLeader() {
+		fail(newRefusal("shard %d has changed since the merge began", read.Merge.GetSource().GetId()))
+		return
+	}
+	leader.PauseGC(gcPauseDuration)
+	switch {
+	case read.Freezes && !state.IsFrozen() && !leader.DrainCommands(drainDuration), read.Freezes && len(state.Receipts) > 0:
+		fail(newConflict("shard %d has an unresolved write or an unpublished receipt", id))
+	case read.Freezes && !state.IsFrozen():
+		// The timestamp tells a freeze from one before a recovery.
+		freeze := &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_FREEZE, Id: read.Merge.Id, AfterTimestamp: read.Merge.Id}
+		leader.ProposeMergeStep(freeze, func(failure *pb.Error) {
+			if failure != nil {
+				fail(failure)
+			} else {
+				service.readSource(leader, read, respond)
+			}
+		})
+	case state.HighestTimestamp < hlc.Timestamp(read.Cursor.GcThreshold):
+		leader.WaitUntilReadable(nil, hlc.Timestamp(read.Cursor.GcThreshold), func(*pb.Error) {
+			fail(newConflict("shard %d had not reached the GC threshold %d of the previous one", id, read.Cursor.GcThreshold))
+		})
+	default:
+		service.readChunk(leader, read, respond)
+	}
+}
+
+// beginPass starts the cursor's next pass, unless one is in progress, and checks that the shard still has all of its versions.
+func beginPass(state *shard.State, cursor *mergepb.Cursor, isFrozen bool) *pb.Error {
+	if cursor.Through == 0 {
+		if cursor.Since == 0 {
+			cursor.GcThreshold = max(cursor.GcThreshold, uint64(state.GetReadThreshold()))
+			cursor.DeleteThreshold = max(cursor.DeleteThreshold, uint64(state.DeleteThreshold))
+		}
+		cursor.Through = uint64(min(state.HighestTimestamp, state.GetUnresolvedWatermark()))
+		if cursor.Through < max(cursor.GcThreshold, cursor.Since) {
+			return newConflict("shard %d has an old unresolved write", state.Descriptor.Id)
+		}
+		cursor.SourceIndex, cursor.IsLastPass = max(cursor.SourceIndex, state.AppliedIndex), isFrozen
+	}
+	if state.AppliedIndex < cursor.SourceIndex {
+		return newConflict("shard %d has applied index %d, expected %d", state.Descriptor.Id, state.AppliedIndex, cursor.SourceIndex)
+	}
+	return nil
+}
+
+func (service *Service) readChunk(leader *replica.Replica, read *mergepb.Read, respond func(*mergepb.Response)) {
+	state, machine, cursor := leader.GetState(), leader.GetMachine(), proto.CloneOf(read.Cursor)
+	if failure := cmp.Or(beginPass(state, cursor, read.Freezes), checkMetadataSize(leader)); failure != nil {
+		respond(&mergepb.Response{Error: failure})
+		return
+	}
+	step := &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_COPY, Id: read.Merge.Id, Watermark: uint64(state.GCThreshold)}
+	frozenTimestamp, maxBytes := leader.GetFrozenTimestamp(), cmp.Or(service.Store.GetBudgets().MergeChunkBytes, defaultChunkBytes)
+	env.RunTask(service.Executor, service.Loop, env.TaskRead, func() error {
+		err := readVersions(machine.GetTree(), cursor, maxBytes, step)
+		if err == nil && cursor.IsLastPass && cursor.Through == 0 {
+			step.Kind, step.Source, step.AfterTimestamp = shardpb.MergeStep_KIND_FINISH, state.Descriptor, uint64(frozenTimestamp)
+			step.SourceMetadata = machine.ExportFrozenMetadata(state)
+		}
+		return err
+	}, func(err error) {
+		if err != nil && !errors.Is(err, lsm.ErrClosed) {
+			service.Store.Scrubber.ReportStorageError(machine, err)
+		}
+		// The tree may have been ahead of state, but its thresholds follow the published ones.
+		switch latest := machine.GetState(); {
+		case err != nil:
+			respond(&mergepb.Response{Error: newRefusal("node %d cannot read shard %d: %v", service.NodeID, state.Descriptor.Id, err)})
+		case latest.Descriptor != state.Descriptor || leader.HasUnappliedChange() ||
+			uint64(latest.GetReadThreshold()) > cursor.GcThreshold || uint64(latest.DeleteThreshold) > cursor.DeleteThreshold:
+			respond(&mergepb.Response{Error: newRefusal("the descriptor or the GC threshold of shard %d has changed", state.Descriptor.Id)})
+		default:
+			respond(&mergepb.Response{Step: step, Cursor: cursor})
+		}
+	})
+}
+
+// readVersions adds the next chunk to step, and advances cursor.
+func readVersions(tree *lsm.Tree, cursor *mergepb.Cursor, maxBytes int, step *shardpb.MergeStep) error {
+	view := tree.AcquireView()
+	if view == nil {
+		return lsm.ErrClosed
+	}
+	defer view.Release()
+	position := lsm.CopyPosition{
+		GCThreshold: hlc.Timestamp(cursor.GcThreshold), DeleteThreshold: hlc.Timestamp(cursor.DeleteThreshold),
+		Since: hlc.Timestamp(cursor.Since), Through: hlc.Timestamp(cursor.Through),
+		TombstoneTimestamp: hlc.Timestamp(cursor.TombstoneTimestamp), Key: cursor.Key, KeyTimestamp: hlc.Timestamp(cursor.KeyTimestamp),
+	}
+	chunk, isComplete, err := view.ReadCopy(&position, maxBytes)
+	if isComplete {
+		cursor.Since, cursor.Through, position = cursor.Through, 0, lsm.CopyPosition{}
+	}
+	cursor.TombstoneTimestamp, cursor.Key, cursor.KeyTimestamp = uint64(position.TombstoneTimestamp), position.Key, uint64(position.KeyTimestamp)
+	step.Tombstones, step.Records = chunk.Tombstones, chunk.Records
+	return err
+}
+
+// releaseSource succeeds once the cancelled merge has not frozen its source, and never will. leader holds the source's first key.
+func (service *Service) releaseSource(leader *replica.Replica, merge *shardpb.Merge, done func(*pb.Error)) {
+	state := leader.GetState()
+	switch {
+	case isSourceOf(state, merge):
+		leader.ResumeCommands()
+		leader.ProposeMergeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_UNFREEZE, Id: merge.Id}, done)
+	case state.Descriptor.Generation > merge.Source.GetGeneration() || hlc.Timestamp(merge.Id) <= service.RecoveryTimestamp:
+		done(nil)
+	default:
+		done(pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the replica of shard %d on node %d is outdated", state.Descriptor.Id, service.NodeID))
+	}
+}
+
+// unfreezeRecovered unfreezes a source whose target has no FINISH in the successor.
+func (service *Service) unfreezeRecovered(leader *replica.Replica, mergeID uint64) {
+	if state := leader.GetState(); leader.IsReadyLeader() && state.IsFrozen() && state.Merge.Id == mergeID {
+		leader.ProposeMergeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_UNFREEZE, Id: mergeID}, func(*pb.Error) {
+			service.Loop.Schedule(maxPollInterval, func() { service.unfreezeRecovered(leader, mergeID) })
+		})
+	}
+}

@@ -1,0 +1,278 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/merge/mergepb"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	// maxActiveCount bounds the merges that one node drives at a time.
+	maxActiveCount = 4
+	// maxLivePassCount is the number of passes after which a source freezes although its writes keep up with the copy.
+	maxLivePassCount = 4
+	// drainDuration is how long the shards refuse cross-shard writes while they wait for the unresolved ones.
+	drainDuration = 200 * time.Millisecond
+	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
+	// after prepareTimeout for the rewrite of shared tables.
+	minPollInterval = 2 * time.Millisecond
+	maxPollInterval = 200 * time.Millisecond
+	stepTimeout     = 2 * time.Second
+	prepareTimeout  = 2 * time.Minute
+)
+
+// target drives one merge during one leadership of its target.
+type target struct {
+	*Service
+	leader *replica.Replica
+	// cursor is the position after the last applied chunk.
+	cursor                    *mergepb.Cursor
+	passCount, passChunkCount int
+	// Every voter logs copiedIndex before the next chunk, so none falls behind, and a recovery finds the copy on each.
+	copiedIndex uint64
+	// freezeTime is zero until the source has been asked to freeze.
+	freezeTime time.Duration
+	// waitTime sums the poll intervals since the last progress.
+	waitTime time.Duration
+}
+
+func (service *Service) addTarget(leader *replica.Replica) *target {
+	added := &target{Service: service, leader: leader}
+	service.targets[leader.GetShardID()] = added
+	return added
+}
+
+func (target *target) isStopped() bool { return target.targets[target.leader.GetShardID()] != target }
+
+func (target *target) stopMerge() { delete(target.targets, target.leader.GetShardID()) }
+
+// scheduleStep runs step after delay, unless the leadership has ended. So do the callbacks of callSource, callVoters and proposeStep.
+func (target *target) scheduleStep(delay time.Duration, step func()) {
+	target.Loop.Schedule(delay, func() {
+		if !target.isStopped() {
+			step()
+		}
+	})
+}
+
+// repeatStep schedules step again, or gives up the merge for cause once it has waited for timeout.
+func (target *target) repeatStep(step func(), timeout time.Duration, cause *pb.Error) {
+	if target.waitTime >= timeout {
+		target.abandonMerge(cause)
+		return
+	}
+	delay := min(minPollInterval+target.waitTime/8, maxPollInterval)
+	target.waitTime += delay
+	target.scheduleStep(delay, step)
+}
+
+func (target *target) callSource(key []byte, request *mergepb.LeaderRequest, done func(*mergepb.Response)) {
+	request.Key, request.IsSystem = key, target.leader.GetShardID().IsSystem()
+	target.callLeader(request, func(response *mergepb.Response) {
+		if !target.isStopped() {
+			done(response)
+		}
+	})
+}
+
+// callVoters sends request once to each replica of descriptor. done gets one of the failures, if any.
+func (target *target) callVoters(descriptor *pb.ShardDescriptor, request *mergepb.VoterRequest, done func(*pb.Error)) {
+	var failure *pb.Error
+	remainingCount := len(descriptor.Replicas)
+	for _, member := range descriptor.Replicas {
+		callNode(target.Service, voterMethod, member.GetNode(), request, func(response *mergepb.Response) {
+			failure, remainingCount = cmp.Or(failure, response.Error), remainingCount-1
+			if remainingCount == 0 && !target.isStopped() {
+				done(failure)
+			}
+		})
+	}
+}
+
+func (target *target) proposeStep(step *shardpb.MergeStep, onSuccess func(), onFailure func(*pb.Error)) {
+	target.leader.ProposeMergeStep(step, func(failure *pb.Error) {
+		target.scheduleStep(0, func() {
+			if failure != nil {
+				onFailure(failure)
+				return
+			}
+			target.waitTime = 0
+			target.stats.CopiedBytes += uint64(len(step.Tombstones) + len(step.Records) + len(step.SourceMetadata))
+			onSuccess()
+		})
+	})
+}
+
+// handleOffer calls done with nil once both shards have passed their checks.
+func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offer, done func(*pb.Error)) {
+	state := leader.GetState()
+	if !bytes.Equal(state.Descriptor.End, offer.Start) || len(offer.Start) == 0 {
+		done(newConflict("shard %d does not precede shard %d", state.Descriptor.Id, offer.ShardId))
+		return
+	}
+	checkTarget := func() *pb.Error {
+		if len(service.targets) >= maxActiveCount || leader.IsGCPaused() {
+			return newConflict("shard %d or its leader is busy with another merge", state.Descriptor.Id)
+		}
+		return cmp.Or(service.checkShard(leader), service.CheckOffer(leader.GetShardID(), offer))
+	}
+	if failure := checkTarget(); failure != nil {
+		done(failure)
+		return
+	}
+	// The entry keeps the shard from becoming a source meanwhile.
+	added := service.addTarget(leader)
+	request := &mergepb.LeaderRequest{IsSystem: leader.GetShardID().IsSystem(), Key: offer.Start, CheckSource: state.GetOwnGCPolicy()}
+	service.callLeader(request, func(response *mergepb.Response) {
+		failure, source := response.Error, response.Route.GetShard()
+		if failure == nil && (added.isStopped() || source.GetId() != offer.ShardId) {
+			failure = newConflict("shard %d or the next one has changed", state.Descriptor.Id)
+		}
+		done(failure)
+		switch {
+		case failure == nil:
+			added.prepareVoters(source)
+		case !added.isStopped():
+			added.stopMerge()
+		}
+	})
+}
+
+func (target *target) prepareVoters(source *pb.ShardDescriptor) {
+	descriptor := target.leader.GetState().Descriptor
+	target.callVoters(descriptor, &mergepb.VoterRequest{PrepareTargetId: descriptor.Id}, func(failure *pb.Error) {
+		switch {
+		case failure == nil:
+			target.Store.FlushReplicas(target.leader, func() { target.scheduleStep(0, func() { target.beginMerge(source) }) })
+		case failure.Code == pb.ErrorCode_ERROR_CODE_CONFLICT:
+			target.repeatStep(func() { target.prepareVoters(source) }, prepareTimeout, failure)
+		default:
+			target.abandonMerge(failure)
+		}
+	})
+}
+
+func (target *target) beginMerge(source *pb.ShardDescriptor) {
+	target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_BEGIN, Source: source}, func() {
+		state := target.leader.GetState()
+		target.cursor = &mergepb.Cursor{GcThreshold: uint64(state.GetReadThreshold()), DeleteThreshold: uint64(state.DeleteThreshold)}
+		target.copiedIndex = state.AppliedIndex
+		target.copyChunk()
+	}, target.abandonMerge)
+}
+
+// copyChunk logs the source's next chunk. Once a pass has needed only one, it first drains the target and freezes the source.
+func (target *target) copyChunk() {
+	state, cursor := target.leader.GetState(), target.cursor
+	isCaughtUp := cursor.Through == 0 && (target.passChunkCount == 1 || target.passCount >= maxLivePassCount)
+	read, timeout := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}, stepTimeout
+	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(target.copiedIndex) || target.leader.HasFullDisk()) {
+		target.repeatStep(target.copyChunk, timeout, newConflict("a replica of the target is down, lags or has a full disk"))
+		return
+	}
+	if read.Freezes {
+		timeout = drainDuration
+		if !target.leader.DrainCommands(drainDuration) {
+			target.repeatStep(target.copyChunk, timeout, newConflict("the target has an unresolved write"))
+			return
+		}
+		// Until the decision, a write that needs the frozen source would keep the target from finishing.
+		target.leader.DrainCommands(callTimeout)
+		target.freezeTime = cmp.Or(target.freezeTime, target.Loop.GetMonotonicTime())
+	}
+	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
+		switch step := response.Step; {
+		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT:
+			target.repeatStep(target.copyChunk, timeout, response.Error)
+		case response.Error != nil:
+			target.abandonMerge(response.Error)
+		case step.Kind == shardpb.MergeStep_KIND_FINISH:
+			target.finishMerge(step)
+		case len(step.Tombstones)+len(step.Records) == 0:
+			target.advanceCursor(response.Cursor, 0)
+		default:
+			target.proposeStep(step, func() { target.advanceCursor(response.Cursor, step.SizeVT()) }, target.abandonMerge)
+		}
+	})
+}
+
+// advanceCursor continues after a chunk of byteCount bytes. While the source serves, the node's merges share the rate of snapshots.
+func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
+	if target.cursor.Through == 0 {
+		target.passCount, target.passChunkCount = target.passCount+1, 0
+	}
+	target.passChunkCount++
+	target.cursor, target.waitTime = next, 0
+	var delay time.Duration
+	if byteCount > 0 && !next.IsLastPass {
+		target.copiedIndex = target.leader.GetState().AppliedIndex
+		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(target.Store.GetBudgets().SnapshotBytesPerSecond)
+	}
+	target.scheduleStep(delay, target.copyChunk)
+}
+
+func (target *target) finishMerge(finish *shardpb.MergeStep) {
+	if !target.leader.DrainCommands(drainDuration) {
+		target.repeatStep(func() { target.finishMerge(finish) }, drainDuration, newConflict("the target has an unresolved write"))
+		return
+	}
+	source, err := shard.ReadCheckpointState(finish.SourceMetadata)
+	if err != nil {
+		target.abandonMerge(newRefusal("%v", err))
+		return
+	}
+	if failure := comparePolicies(source, target.leader.GetState().GetOwnGCPolicy()); failure != nil {
+		target.abandonMerge(failure)
+		return
+	}
+	target.proposeStep(finish, func() {
+		frozenTime := target.Loop.GetMonotonicTime() - target.freezeTime
+		target.stats.FinishedCount++
+		target.stats.FrozenTime += frozenTime
+		target.Logger.Info("merged shards", "shard", target.leader.GetShardID(), "source", finish.Source.Id, "frozen_time", frozenTime)
+		target.settleMerge()
+	}, target.abandonMerge)
+}
+
+func (target *target) abandonMerge(cause *pb.Error) {
+	target.Logger.Info("gave up a merge", "shard", target.leader.GetShardID(), "error", cause)
+	target.settleMerge()
+}
+
+// settleMerge cancels an undecided merge, tells the source the decision, and then forgets the merge. It retries for as long as it leads.
+func (target *target) settleMerge() {
+	if target.isStopped() {
+		return
+	}
+	target.leader.ResumeCommands()
+	merge := target.leader.GetState().Merge
+	scheduleRetry := func(*pb.Error) { target.scheduleStep(maxPollInterval/4, target.settleMerge) }
+	forgetMerge := func() {
+		target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_FORGET, Id: merge.Id}, target.settleMerge, scheduleRetry)
+	}
+	switch merge.GetPhase() {
+	case shard.MergeCopying:
+		target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_CANCEL, Id: merge.Id}, func() {
+			target.stats.CancelledCount++
+			target.settleMerge()
+		}, scheduleRetry)
+	case shard.MergeCancelled:
+		target.callSource(merge.Source.Start, &mergepb.LeaderRequest{Release: merge}, func(response *mergepb.Response) {
+			if response.Error != nil {
+				scheduleRetry(response.Error)
+			} else {
+				forgetMerge()
+			}
+		})
+	case shard.MergeFinished: // A node that misses this learns the route from the directory.
+		target.callVoters(merge.Source, &mergepb.VoterRequest{Merged: target.leader.GetRoute()}, func(*pb.Error) { forgetMerge() })
+	default:
+		target.stopMerge()
+	}
+}

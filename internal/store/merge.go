@@ -1,0 +1,109 @@
+package store
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// The target of a merge never waits for another replica of its node. When its span grows, it overlaps two kinds of replicas:
+//
+//   - Older ones, whose shards it has replaced. They are removed.
+//   - Newer ones, if it lags and the merged shard has split again. They keep serving their keys, because they start later.
+//     The split then omits them.
+
+// FindReplica returns the running replica of a shard, or nil.
+func (store *Store) FindReplica(id identity.ShardID) *replica.Replica {
+	return replicaSet{store}.FindRunningReplica(id)
+}
+
+// FindReplicaByKey returns the running replica that holds key, or nil.
+func (store *Store) FindReplicaByKey(key []byte, isSystem bool) *replica.Replica {
+	return store.FindReplica(store.FindShardIn(isSystem, key))
+}
+
+// FlushReplicas calls done once the write buffers of the shard of leader are small enough to be flushed during an apply.
+func (store *Store) FlushReplicas(leader *replica.Replica, done func()) {
+	leader.FlushBeforeSplit(store.options.Budgets.WriteBufferBytes/splitBufferDivisor, done)
+}
+
+// IsReplaced reports whether the node knows that the shard of descriptor was merged into another.
+func (store *Store) IsReplaced(descriptor *pb.ShardDescriptor) bool {
+	return store.findOwner(descriptor.GetShardID(), descriptor.Start).HasReplaced(descriptor)
+}
+
+// getDescriptor returns the last descriptor of local, or nil if it is busy or its checkpoint is unreadable.
+func (local *localShard) getDescriptor() *pb.ShardDescriptor {
+	switch local.state {
+	case shardRunning:
+		return local.replica.GetState().Descriptor
+	case shardCorrupt:
+		return local.corruption.descriptor
+	default:
+		return nil
+	}
+}
+
+// RemoveReplacedShards removes the replicas that successor, a committed descriptor, has replaced.
+func (store *Store) RemoveReplacedShards(successor *pb.ShardDescriptor) {
+	if successor.GetMergeGeneration() == 0 {
+		return
+	}
+	shards := store.getShardList(successor.GetShardID().IsSystem())
+	for _, local := range store.listOverlaps(successor) {
+		if descriptor := local.getDescriptor(); descriptor != nil && successor.HasReplaced(descriptor) {
+			store.removeShard(local)
+			*shards = slices.DeleteFunc(slices.Clone(*shards), func(other *localShard) bool { return other == local })
+		}
+	}
+}
+
+// RemoveIfReplaced removes the local replica of a shard if the node's routes show that it was merged into another.
+func (store *Store) RemoveIfReplaced(id identity.ShardID) {
+	if local := store.shardsByID[id]; local != nil {
+		store.RemoveReplacedShards(store.findOwner(id, local.span.Start))
+	}
+}
+
+// findOwner returns the newest known descriptor that could have replaced the shard id, which starts at key, or nil.
+func (store *Store) findOwner(id identity.ShardID, key []byte) *pb.ShardDescriptor {
+	if len(key) == 0 {
+		return nil
+	}
+	return store.getRoutes(id.IsSystem()).Find(key).GetShard()
+}
+
+// observeMerge follows any merge that the running replica of local has applied, or has skipped by a snapshot.
+func (store *Store) observeMerge(local *localShard) {
+	descriptor := local.replica.GetState().Descriptor
+	if local.mergeGeneration == descriptor.MergeGeneration {
+		return
+	}
+	local.span, local.mergeGeneration = descriptor.GetKeySpan(), descriptor.MergeGeneration
+	store.skippedSplits.RemoveKeys(local.getTreeSpec())
+	store.RemoveReplacedShards(descriptor)
+	// The routes include those of each replica that this process has run. The children of a later split may be among them.
+	var splitGeneration uint64
+	for _, route := range store.getRoutes(local.id.IsSystem()).List(local.span) {
+		if route.Shard.Id != descriptor.Id && route.Shard.Generation > descriptor.Generation {
+			splitGeneration = max(splitGeneration, route.Shard.Generation)
+		}
+	}
+	if splitGeneration != 0 {
+		local.replica.ExcludeSplitsThrough(splitGeneration)
+	} else {
+		store.Repair.Loss.ExtendCompleteSpan(local.id, local.span)
+	}
+}
+
+// addMergedRoute adds the route of key to failure if a merge has produced it. The source's nodes may have no replica of that shard.
+func (store *Store) addMergedRoute(failure *pb.Error, key []byte) *pb.Error {
+	if route := store.options.Routes.Find(key); route.GetShard().GetMergeGeneration() != 0 {
+		failure.Routes = []*pb.Route{{Shard: route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}}
+	}
+	return failure
+}
+
+func (store *Store) hasShard(id identity.ShardID) bool { return store.shardsByID[id] != nil }
