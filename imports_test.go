@@ -18,7 +18,7 @@ const modulePrefix = "github.com/wilvane/tidemark/"
 // layers lists the packages from the top down. A package may import only those of lower layers,
 // and those in its own directory tree, which share its layer.
 var layers = [][]string{
-	{"cmd", "examples", "benchmarks", "audit"},
+	{"cmd", "examples", "benchmarks", "audit", "internal/compatibility"},
 	{"internal/chaos", "internal/simulation"},
 	{"internal/cli"},
 	{"internal/workload", "internal/local", "internal/server"},

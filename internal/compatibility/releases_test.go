@@ -1,0 +1,58 @@
+// Package compatibility_test runs this release against the previous one. docs/compatibility.md describes it.
+package compatibility_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/cli"
+	"github.com/wilvane/tidemark/internal/local/localtest"
+	_ "github.com/wilvane/tidemark/internal/simulation" // The test cache must depend on what the tests build.
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+const (
+	repositoryRoot = "../.."
+	replayPackage  = "./internal/compatibility/replay"
+	// baselineArchive has the source of the previous release. scripts/set-baseline writes it.
+	baselineArchive = "testdata/baseline.tar.gz"
+)
+
+func TestMain(m *testing.M) { localtest.RunMain(m, cli.Run) }
+
+// runCommand returns the standard output of a command that must succeed.
+func runCommand(t *testing.T, input string, arguments ...string) string {
+	t.Helper()
+	var stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Stdin, command.Stderr = strings.NewReader(input), &stderr
+	output, err := command.Output()
+	require.NoError(t, err, "%v: %s", arguments, &stderr)
+	return string(output)
+}
+
+func buildCommand(t *testing.T, sourceDirectory, packagePath, linkerFlags string) string {
+	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
+	runCommand(t, "", "go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags", linkerFlags, "-o", path, packagePath)
+	return path
+}
+
+// buildPreviousCommand builds a command of the baseline. Without one, it builds this source without its latest cluster version.
+func buildPreviousCommand(t *testing.T, packagePath string) string {
+	if _, err := os.Stat(baselineArchive); errors.Is(err, fs.ErrNotExist) {
+		limit := fmt.Sprint("-X github.com/wilvane/tidemark/internal/version.clusterVersionLimit=", version.LatestClusterVersion-1)
+		return buildCommand(t, repositoryRoot, packagePath, limit)
+	}
+	sourceDirectory := t.TempDir()
+	runCommand(t, "", "tar", "-xzf", baselineArchive, "-C", sourceDirectory)
+	return buildCommand(t, sourceDirectory, packagePath, "")
+}
