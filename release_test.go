@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // findFaultPackages builds a command, and returns the fault-injecting packages that its binary has code from.
@@ -36,4 +38,12 @@ func TestSystemdUnitHasNoStartLimit(t *testing.T) {
 	require.NoError(t, err)
 	unitSection, _, _ := strings.Cut(string(content), "[Service]")
 	require.Contains(t, unitSection, "\nStartLimitIntervalSec=0\n")
+}
+
+func TestReleaseNumberIsTheSameEverywhere(t *testing.T) {
+	for path, prefix := range map[string]string{"CHANGELOG.md": "## ", "docs/upgrades.md": "| ", "clients/python/pyproject.toml": `version = "`} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(content), "\n"+prefix+version.Release), path)
+	}
 }
