@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,7 +35,10 @@ func TestReceiptReachesTheDirectoryThroughLeaderFailures(t *testing.T) {
 }
 
 func (cluster *testCluster) listReceipts(t *testing.T, entry *testNode) *pb.ListPurgesResponse {
+	var worldMutex sync.Mutex // A list reads concurrently.
 	catalog := receipt.Catalog{ServeSystem: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
+		worldMutex.Lock()
+		defer worldMutex.Unlock()
 		entry.process.Post(func() { entry.Coordinator.ServeSystem(request, func(result *pb.Response) { response = result }) })
 		cluster.waitUntil(func() bool { return response != nil })
 		require.Nil(t, response.Error)

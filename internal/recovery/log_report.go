@@ -28,6 +28,9 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 		}
 	}
 	tracker := newPurgeTracker(state)
+	if key.ShardID.IsSystem() {
+		tracker.systemWrites = newSystemWriteTracker(state)
+	}
 	for index := max(state.AppliedIndex, group.GetBaseIndex()) + 1; index <= log.LastIndex; {
 		entries, err := group.GetEntries(index, log.LastIndex+1, readBytes)
 		if err != nil {
@@ -61,6 +64,8 @@ type purgeTracker struct {
 	prepared, pending, finished map[string]bool
 	uncommitted                 []string
 	undoneIDs                   shard.UndonePurgeIDs
+	// systemWrites is nil for a data shard.
+	systemWrites *systemWriteTracker
 }
 
 func newPurgeTracker(state *shard.State) *purgeTracker {
@@ -104,6 +109,9 @@ func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp
 	for _, command := range commands {
 		tracker.observeCommand(command)
 		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
+	}
+	if tracker.systemWrites != nil {
+		tracker.systemWrites.observeEntry(commands, timestamp, isCommitted)
 	}
 	tracker.highestTimestamp = max(tracker.highestTimestamp, timestamp)
 	if isCommitted {
@@ -149,9 +157,13 @@ func (tracker *purgeTracker) getContents() *recoverypb.Contents {
 	listUnfinished := func(purges map[string]bool) []string {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(purges)), func(suffix string) bool { return tracker.finished[suffix] })
 	}
-	return &recoverypb.Contents{
+	contents := &recoverypb.Contents{
 		HighestTimestamp: tracker.highestTimestamp, PreparedPurges: listUnfinished(tracker.prepared), PendingPurges: listUnfinished(tracker.pending),
 		CommittedTimestamp: tracker.getKeptTimestamp(), UncommittedPurges: slices.Clone(tracker.uncommitted),
 		UndonePurgeIds: tracker.undoneIDs,
 	}
+	if tracker.systemWrites != nil {
+		tracker.systemWrites.describeWrites(contents)
+	}
+	return contents
 }

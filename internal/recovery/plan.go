@@ -76,6 +76,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	}
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
+	recordSystemWrites(plan, sources)
 	for _, plansSystem := range []bool{true, false} {
 		if err := planKeySpace(plan, plansSystem, sources, known); err != nil {
 			return nil, err

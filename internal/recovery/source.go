@@ -207,6 +207,7 @@ func extendContents(usable, extension *recoverypb.Contents) *recoverypb.Contents
 		UncommittedPurges: slices.Concat(usable.UncommittedPurges, extension.UncommittedPurges),
 		PreparedPurges:    slices.Concat(usable.PreparedPurges, extension.PreparedPurges),
 		UndonePurgeIds:    shard.UndonePurgeIDs(usable.UndonePurgeIds).AddIDs(extension.UndonePurgeIds),
+		ResolvedTimestamp: usable.ResolvedTimestamp, HighestCutoff: max(usable.HighestCutoff, extension.HighestCutoff),
 	}
 }
 

@@ -210,7 +210,8 @@ func importState(metadata *shardpb.Metadata) *State {
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
-		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds, Merge: metadata.Merge, Boundary: metadata.Boundary,
+		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
+		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Merge: metadata.Merge, Boundary: metadata.Boundary,
 	}
 	return state.indexRecords()
 }
@@ -226,7 +227,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
-		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, Merge: state.Merge, Boundary: state.Boundary,
+		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff), Merge: state.Merge, Boundary: state.Boundary,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

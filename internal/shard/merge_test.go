@@ -277,7 +277,7 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"delete_threshold":             new(inheritField("20", "30", "30")),
 	"request_threshold":            new(inheritField("20", "30", "30")),
 	"seal_removal_timestamp":       new(inheritField("20", "30", "30")),
-	"highest_cutoff":               nil, // No checkpoint stores it yet.
+	"highest_cutoff":               new(inheritField("20", "30", "30")),
 	"first_point_delete_timestamp": new(inheritField("30", "20", "20")),
 	"first_range_delete_timestamp": new(inheritField("30", "20", "20")),
 	"cluster_version":              new(inheritField("2", "2", "2")),

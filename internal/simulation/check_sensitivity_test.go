@@ -17,7 +17,7 @@ func TestCheckOfServingShardsCoversTheDirectory(t *testing.T) {
 	require.NoError(t, scenario.failure)
 	scenario.dropShardMessages(identity.DirectoryShardID)
 	scenario.requireServingShards()
-	require.ErrorContains(t, scenario.failure, "the directory shard has three healthy voters")
+	require.ErrorContains(t, scenario.failure, "system shard 1 has three healthy voters")
 }
 
 // With a fast countdown, the duration alone would let the hold end at once, by twice clockSkew. No wall clock here is ahead.

@@ -89,7 +89,10 @@ func (cluster *cluster) checkVoterReport(voter *replica.Replica, report *storepb
 
 // checkPendingCutoffs checks that every attempt of a call has one cutoff. Only a pending write can
 // abort, and so be logged again under another request ID.
-func (cluster *cluster) checkPendingCutoffs(_ identity.ShardID, state *shard.State) {
+func (cluster *cluster) checkPendingCutoffs(id identity.ShardID, state *shard.State) {
+	if id.IsSystem() { // Only the values of clients identify a call.
+		return
+	}
 	logged := cluster.history.cutoffs.loggedCutoffs
 	for _, pending := range state.Pending {
 		write := pending.Request

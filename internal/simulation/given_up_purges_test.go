@@ -177,8 +177,8 @@ func TestExpiryOfAGivenUpReceiptKeepsTheNameOfItsRerun(t *testing.T) {
 			scenario.servePurge(gateway, scenario.makePurge("job", 1))
 		})
 		require.Nil(t, scenario.getDirectoryRow(gateway, givenUpKey))
-		require.False(t, slices.ContainsFunc([]string{"purge/name/job", "purge/claim/job"}, func(key string) bool {
-			return scenario.getDirectoryRow(gateway, key) == nil
+		require.False(t, slices.ContainsFunc([]receipt.NameRowKind{receipt.NameRow, receipt.ClaimRow}, func(kind receipt.NameRowKind) bool {
+			return scenario.getDirectoryRow(gateway, string(kind.MakeKey("job"))) == nil
 		}))
 	})
 }
@@ -189,7 +189,8 @@ func TestRerunRepeatsAGivenUpPurgeWhoseReceiptIsLost(t *testing.T) {
 		scenario.servePut(gateway, lostIndex)
 		var first *pb.WriteResponse
 		giveUp(func() { first = scenario.servePurge(gateway, scenario.makePurge("job", keyIndexes...)) })
-		for _, key := range []string{"purge/receipt/" + first.PurgeId + "/0000", "purge/name/job"} { // As a recovery of the directory can.
+		lostKeys := []string{string(receipt.MakePartKey(first.PurgeId + "/0000")), string(receipt.NameRow.MakeKey("job"))}
+		for _, key := range lostKeys { // As a recovery of a system shard can.
 			require.NotNil(t, scenario.getDirectoryRow(gateway, key))
 			_, err := scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Delete: true}}}})
 			require.NoError(t, err)

@@ -154,7 +154,11 @@ func TestLoadOfChunks(t *testing.T) {
 			receipt := &shardpb.Receipt{Spans: []*pb.Span{scenario.span}, Cutoff: chunk.AsOf, CommitTimestamp: chunk.AsOf + 1}
 			encoded, err := receipt.MarshalVT()
 			require.NoError(scenario.t, err)
-			rows := []*pb.Mutation{{Key: []byte("purge/receipt/" + receipt.GetPurgeID() + "/0000"), Value: encoded}}
+			partID := receipt.GetPurgeID() + "/0000"
+			rows := []*pb.Mutation{
+				{Key: []byte("purge/receipt/" + partID), Value: encoded},
+				{Key: []byte("purge/span//" + partID), Value: shardpb.MustMarshal(scenario.span)},
+			}
 			_, err = scenario.serveSystemRequest(scenario.machines[0], &pb.Request{Write: &pb.WriteRequest{Mutations: rows}})
 			require.NoError(scenario.t, err)
 			actual, _ := scenario.startOnLeader(chunk, func(options *load.Options) { options.HasPredecessor = true })()

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 // startLostNameScenario moves the data shard to five other nodes than the directory's. giveUp runs operations, and then
@@ -40,7 +41,7 @@ func TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory(t *testing.T) {
 		scenario.servePurge(gateway, scenario.makeSealedPurge("sealed", 6))
 		scenario.servePurge(gateway, scenario.makeBatch("batch", 3))
 	})
-	require.Nil(t, scenario.getDirectoryRow(gateway, "purge/claim/job"))
+	require.Nil(t, scenario.getDirectoryRow(gateway, string(receipt.ClaimRow.MakeKey("job"))))
 	require.Nil(t, scenario.serveSealChange(gateway, scenario.newSealRequest(makeKeySpan(6, 7)), true))
 	for _, keyIndex := range []int{1, 4, 6} {
 		scenario.servePut(gateway, keyIndex)

@@ -202,7 +202,7 @@ func (cluster *cluster) checkFreeName(write *pb.WriteRequest) {
 	}, func(*pb.Error) {})
 }
 
-// checkReceipt requires that the directory holds the receipt of an acknowledged purge after WaitForReceipts.
+// checkReceipt requires that the system shards hold the receipt of an acknowledged purge after WaitForReceipts.
 func (cluster *cluster) checkReceipt(expected *pb.WriteResponse, expectedKeys [][]byte) {
 	running := cluster.listRunning()
 	if len(running) == 0 {
@@ -213,6 +213,8 @@ func (cluster *cluster) checkReceipt(expected *pb.WriteResponse, expectedKeys []
 		cluster.countOutcome("receipt", failure)
 		if failure == nil && (actual.GetCutoff() != expected.Cutoff || !slices.EqualFunc(actual.GetKeys(), expectedKeys, bytes.Equal)) {
 			cluster.reportFailure("after WaitForReceipts, the purge %v has the receipt %v", expected, actual)
+		} else if failure == nil {
+			cluster.checkLookups(gateway, actual, func(*pb.Error) {})
 		}
 	}
 	gateway.Loop.Post(func() {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // servingTimeout is how long a shard with three healthy, connected voters may take for a write.
@@ -16,9 +16,9 @@ func (cluster *cluster) requireServingShards() {
 	client, pendingCount := cluster.newClient(true, servingTimeout), 0
 	client.backoffFactor = 1
 	for _, shard := range cluster.listShards() {
-		if shard.descriptor.GetShardID() == identity.DirectoryShardID {
+		if shard.descriptor.GetShardID().IsSystem() {
 			pendingCount++
-			cluster.requireDirectoryWrite(func() { pendingCount-- })
+			cluster.requireSystemWrite(shard.descriptor, func() { pendingCount-- })
 			continue
 		}
 		for index := range cluster.keyCount {
@@ -39,19 +39,19 @@ func (cluster *cluster) requireServingShards() {
 	cluster.runUntil(func() bool { return pendingCount == 0 }, progressTimeout)
 }
 
-// requireDirectoryWrite fails the run unless the directory shard commits a write within servingTimeout, and otherwise
+// requireSystemWrite fails the run unless a system shard commits a write within servingTimeout, and otherwise
 // calls done. No client can address that shard, so every running node repeats a delete of an unused key.
-func (cluster *cluster) requireDirectoryWrite(done func()) {
+func (cluster *cluster) requireSystemWrite(shard *pb.ShardDescriptor, done func()) {
 	isCommitted := false
 	timer := cluster.world.Schedule(servingTimeout, func() {
-		cluster.reportFailure("the directory shard has three healthy voters, but served no write within %v\n%s",
-			servingTimeout, cluster.describeReplicas())
+		cluster.reportFailure("system shard %d has three healthy voters, but served no write within %v\n%s",
+			shard.Id, servingTimeout, cluster.describeReplicas())
 	})
 	for _, gateway := range cluster.listRunning() {
 		process, coordinator := gateway.process, gateway.node.Coordinator
 		var sendWrite func()
 		sendWrite = func() {
-			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("unused"), Delete: true}}}
+			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: keyspan.GetSuccessor(shard.Start), Delete: true}}}
 			coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
 				switch {
 				case isCommitted:

@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -39,7 +40,7 @@ func TestHoldKeepsTheClaimOfAPurgeThatWasInProgress(t *testing.T) {
 		scenario.transferLeader(firstShard, scenario.machines[1])
 		write := scenario.makePurge("job", 1)
 		scenario.interruptAfterClaim(gateway, write)
-		claimTimestamp := scenario.getDirectoryRow(gateway, "purge/claim/job").Timestamp
+		claimTimestamp := scenario.getDirectoryRow(gateway, string(receipt.ClaimRow.MakeKey("job"))).Timestamp
 		holdTimestamp := scenario.servePut(gateway, 1)
 		require.Less(t, claimTimestamp, holdTimestamp)
 		scenario.expireReceiptsUnderHold(gateway, holdTimestamp, func() {
@@ -56,35 +57,35 @@ func TestHoldKeepsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
 		holdTimestamp := scenario.servePut(gateway, 1)
 		// These are the rows that a directory whose clock is behind stores for a purge above the hold.
-		receipt := &shardpb.Receipt{
+		ahead := &shardpb.Receipt{
 			Id: &pb.RequestId{ClientId: 1, Sequence: 1}, Name: "job", Spans: scenario.makePurge("", 1).RangeDeletes,
 			Cutoff: holdTimestamp, CommitTimestamp: holdTimestamp + uint64(2*time.Second),
 		}
-		encoded, err := receipt.MarshalVT()
+		encoded, err := ahead.MarshalVT()
 		require.NoError(t, err)
-		span, err := receipt.Spans[0].MarshalVT()
+		span, err := ahead.Spans[0].MarshalVT()
 		require.NoError(t, err)
-		part := receipt.GetPurgeID() + "/0000"
+		part := ahead.GetPurgeID() + "/0000"
 		stored, err := scenario.serveSystemRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
-			{Key: []byte("purge/receipt/" + part), Value: encoded},
+			{Key: receipt.MakePartKey(part), Value: encoded},
 			{Key: []byte("purge/early/" + part), Value: span},
-			{Key: []byte("purge/name/job"), Value: []byte(receipt.GetPurgeID())},
+			{Key: receipt.NameRow.MakeKey("job"), Value: []byte(ahead.GetPurgeID())},
 		}}})
 		require.NoError(t, err)
 		scenario.runFor(time.Second)
 		holdTimestamp = scenario.servePut(gateway, 1)
 		require.Less(t, stored.Write.CommitTimestamp, holdTimestamp)
-		require.Less(t, holdTimestamp, receipt.CommitTimestamp)
+		require.Less(t, holdTimestamp, ahead.CommitTimestamp)
 
 		scenario.expireReceiptsUnderHold(gateway, holdTimestamp, func() {})
 		require.True(t, scenario.serveWrite(gateway, scenario.makePurge("job", 1)).Write.GetAlreadyRun())
 		require.True(t, scenario.hasRow(gateway, 1))
-		names, _ := scenario.listReceiptNames(gateway, &pb.ListPurgesRequest{Span: receipt.Spans[0]})
+		names, _ := scenario.listReceiptNames(gateway, &pb.ListPurgesRequest{Span: ahead.Spans[0]})
 		require.Equal(t, []string{"job"}, names)
 
 		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.releaseHold("case", done) }))
 		scenario.runFor(2 * scenario.erasureDeadline)
-		require.Nil(t, scenario.getDirectoryRow(gateway, "purge/name/job"))
+		require.Nil(t, scenario.getDirectoryRow(gateway, string(receipt.NameRow.MakeKey("job"))))
 	})
 }
 

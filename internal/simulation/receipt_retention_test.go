@@ -17,7 +17,7 @@ import (
 func (scenario *scenario) serveSystemRequest(gateway *machine, request *pb.Request) (response *pb.Response, _ error) {
 	if failure := scenario.waitForCall(func(done func(*pb.Error)) {
 		gateway.process.Post(func() {
-			gateway.node.Coordinator.ServeSystem(request, func(result *pb.Response) { response = result; done(result.Error) })
+			gateway.node.Purges.Receipts.ServeSystem(request, func(result *pb.Response) { response = result; done(result.Error) })
 		})
 	}); failure != nil {
 		return nil, failure
@@ -93,7 +93,7 @@ func TestSearchFindsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 		write.Cutoff = write.Id.Timestamp - uint64(time.Hour)
 		result := scenario.serveWrite(gateway, write).Write
 		scenario.runFor(time.Second)
-		get := &pb.GetRequest{Key: []byte("purge/receipt/" + result.PurgeId + "/0000")}
+		get := &pb.GetRequest{Key: receipt.MakePartKey(result.PurgeId + "/0000")}
 		stored, err := scenario.serveSystemRequest(gateway, &pb.Request{Get: get})
 		require.NoError(t, err)
 		if stored.Get.Row.Timestamp < result.CommitTimestamp {

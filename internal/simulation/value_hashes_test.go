@@ -10,11 +10,13 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
 // storeVersion1Claim replaces the claim of write with the one that format version 1 stored, and returns its fingerprint.
 func (scenario *scenario) storeVersion1Claim(gateway *machine, write *pb.WriteRequest) []byte {
 	t, key, claim := scenario.t, []byte("purge/claim/"+write.Purge.Name), &purgepb.Claim{}
+	currentKey := receipt.ClaimRow.MakeKey(write.Purge.Name)
 	serveSystem := func(request *pb.Request) *pb.Response {
 		response, err := scenario.serveSystemRequest(gateway, request)
 		require.NoError(t, err)
@@ -23,11 +25,12 @@ func (scenario *scenario) storeVersion1Claim(gateway *machine, write *pb.WriteRe
 	encoded, err := (&pb.WriteRequest{RangeDeletes: write.RangeDeletes, Mutations: write.Mutations}).MarshalVT()
 	require.NoError(t, err)
 	hash := sha256.Sum256(encoded)
-	require.NoError(t, claim.UnmarshalVT(serveSystem(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.Value))
+	require.NoError(t, claim.UnmarshalVT(serveSystem(&pb.Request{Get: &pb.GetRequest{Key: currentKey}}).Get.Row.Value))
 	encoded, err = (&purgepb.Claim{Fingerprint: hash[:], Cutoff: claim.Cutoff, Id: claim.Id}).MarshalVT()
 	require.NoError(t, err)
 	serveSystem(&pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
 		{Key: key, Value: encoded},
+		{Key: currentKey, Delete: true},
 		{Key: []byte("purge-unchecked-through"), Delete: true},
 		{Key: []byte("purge-value-hashes-removed"), Delete: true},
 	}}})

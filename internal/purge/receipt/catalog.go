@@ -1,11 +1,13 @@
 package receipt
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -30,7 +32,7 @@ type ServeFunc func(context.Context, *pb.Request) (*pb.Response, error)
 // Catalog reads receipts. It blocks, and is safe for concurrent use.
 // The purges that it returns lack what Progress.DescribeErasure adds.
 type Catalog struct {
-	// ServeSystem serves the directory shard's key space.
+	// ServeSystem is the blocking form of Service.ServeSystem.
 	ServeSystem ServeFunc
 	// WaitForReceipts is the blocking form of the coordinator's. Only FindPurge needs it.
 	WaitForReceipts func(context.Context) error
@@ -39,6 +41,14 @@ type Catalog struct {
 func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error) {
 	response, err := catalog.ServeSystem(ctx, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
 	return response.GetGet().GetRow(), err
+}
+
+func (catalog *Catalog) getNameRow(ctx context.Context, kind NameRowKind, name string) (*pb.Row, error) {
+	row, err := catalog.getRow(ctx, string(kind.MakeKey(name)))
+	if row != nil || err != nil {
+		return row, err
+	}
+	return catalog.getRow(ctx, string(kind.makeLegacyKey(name)))
 }
 
 func (catalog *Catalog) readPage(ctx context.Context, scan *pb.ScanRequest) (rows []*pb.Row, remaining *pb.Span, _ error) {
@@ -88,14 +98,49 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 			} else {
 				purge.Spans, purge.Keys = append(part.Spans, purge.Spans...), append(part.Keys, purge.Keys...)
 			}
-			if bytes.HasSuffix(row.Key, []byte("/0000")) && !yield(purge, nil) {
+			if isFirstPart(row.Key) && !yield(purge, nil) {
 				return
 			}
 		}
 	}
 }
 
-// FindByID returns the purge with a well-formed ID, or nil if the directory has no such receipt.
+// mergePartitions yields the receipts in ids, newest first. The caller probably needs about expectedCount.
+func (catalog *Catalog) mergePartitions(ctx context.Context, ids keyspan.Span, expectedCount int) iter.Seq2[*pb.Purge, error] {
+	type cursor struct {
+		next func() (*pb.Purge, error, bool)
+		// purge is nil at the end of the partition.
+		purge *pb.Purge
+	}
+	pageLength := 2*expectedCount/len(partitionDigits) + 2 // Few partitions hold more than twice their share.
+	return func(yield func(*pb.Purge, error) bool) {
+		var cursors []*cursor
+		var group errgroup.Group
+		for _, partition := range listPartitions() {
+			next, stop := iter.Pull2(catalog.scanReceipts(ctx, keyspan.AddPrefix(partition, ids), pageLength))
+			defer stop()
+			added := &cursor{next: next}
+			cursors = append(cursors, added)
+			group.Go(func() (err error) {
+				added.purge, err, _ = next()
+				return err
+			})
+		}
+		err, previousID := group.Wait(), ""
+		for err == nil {
+			newest := slices.MaxFunc(cursors, func(left, right *cursor) int { return cmp.Compare(left.purge.GetId(), right.purge.GetId()) })
+			// A receipt whose publication was repeated after an upgrade is in the legacy partition too.
+			if newest.purge == nil || newest.purge.Id != previousID && !yield(newest.purge, nil) {
+				return
+			}
+			previousID = newest.purge.Id
+			newest.purge, err, _ = newest.next()
+		}
+		yield(nil, err)
+	}
+}
+
+// FindByID returns the purge with a well-formed ID, or nil if no such receipt is published.
 func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge, error) {
 	purge, err := catalog.readReceipt(ctx, purgeID)
 	if purge == nil {
@@ -106,15 +151,17 @@ func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge
 
 // readReceipt is FindByID without the state PURGE_STATE_UNDONE.
 func (catalog *Catalog) readReceipt(ctx context.Context, purgeID string) (*pb.Purge, error) {
-	for purge, err := range catalog.scanReceipts(ctx, makePrefixSpan(receiptPrefix+purgeID+"/"), 0) {
-		return purge, err
+	for _, partition := range []string{getPartition(purgeID), legacyPartition} {
+		for purge, err := range catalog.scanReceipts(ctx, makePrefixSpan(partition+purgeID+"/"), 0) {
+			return purge, err
+		}
 	}
 	return nil, nil
 }
 
 // FindByName returns the purge with the given name, or nil.
 func (catalog *Catalog) FindByName(ctx context.Context, name string) (*pb.Purge, error) {
-	row, err := catalog.getRow(ctx, namePrefix+name)
+	row, err := catalog.getNameRow(ctx, NameRow, name)
 	if row == nil {
 		return nil, err
 	}
@@ -123,7 +170,7 @@ func (catalog *Catalog) FindByName(ctx context.Context, name string) (*pb.Purge,
 
 // IsClaimed reports whether a write with the given name has begun, and has not released the name.
 func (catalog *Catalog) IsClaimed(ctx context.Context, name string) (bool, error) {
-	row, err := catalog.getRow(ctx, claimPrefix+name)
+	row, err := catalog.getNameRow(ctx, ClaimRow, name)
 	return len(row.GetValue()) > 0, err
 }
 
@@ -152,7 +199,7 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 	limit := int(min(cmp.Or(request.Limit, defaultListLength), maxListLength))
 	// The page holds purge IDs in ids, which is empty or lacks an upper bound as a key span does.
 	ids := keyspan.Span{Start: makeSpanAfter("", hlc.Timestamp(request.CommittedAfter)).Start, End: []byte(request.PageToken)}
-	purges := catalog.scanReceipts(ctx, keyspan.AddPrefix(receiptPrefix, ids), limit+1)
+	purges := catalog.mergePartitions(ctx, ids, limit)
 	span := request.Span.GetKeySpan()
 	if len(span.Start) > 0 || !span.IsUnbounded() {
 		purges = catalog.searchReceipts(ctx, span, ids, hlc.Timestamp(request.CommittedAfter), limit)

@@ -34,10 +34,10 @@ type Cutoffs struct {
 	ExpiredThrough hlc.Timestamp
 }
 
-// FindCutoffs answers query from the receipts that the directory held when it was called. It does not wait for others.
+// FindCutoffs answers query from the receipts that were published when it was called. It does not wait for others.
 // Its cost follows the number of keys and of the receipts that cover them, and it retains one page of rows at a time.
 func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	findCutoffs(service.options.Coordinator.ServeSystem, query, done)
+	findCutoffs(service.serve, query, done)
 }
 
 // cutoffLookup is one call of FindCutoffs. Its first failure ends it.
@@ -54,14 +54,7 @@ func findCutoffs(serveSystem func(*pb.Request, func(*pb.Response)), query Cutoff
 		lookup.finishLookup()
 		return
 	}
-	// A period with few purges needs no index.
-	lookup.readPage(lookup.makePeriodSpan(receiptPrefix), minLookupPageLength, func(parts []*pb.Row, remaining *pb.Span) {
-		if remaining == nil {
-			lookup.applyParts(parts, lookup.finishLookup)
-		} else {
-			lookup.scanIndex(lookup.listIndexPrefixes(), nil, minLookupPageLength)
-		}
-	})
+	lookup.scanIndex(lookup.listIndexPrefixes(), nil, minLookupPageLength)
 }
 
 // makePeriodSpan returns the keys that are prefix followed by the ID of a purge in the query's period.
@@ -101,12 +94,12 @@ func (lookup *cutoffLookup) scanIndex(prefixes [][]byte, startKey []byte, pageLe
 		span.Start, pageLength = first.Start, minLookupPageLength
 	}
 	lookup.readPage(span, pageLength, func(rows []*pb.Row, remaining *pb.Span) {
-		partKeys, err := lookup.selectParts(rows)
+		partIDs, err := lookup.selectParts(rows)
 		if err != nil {
 			lookup.done(Cutoffs{}, convertDecodeError(err))
 			return
 		}
-		lookup.readParts(partKeys, pb.MaxMultiGetKeyCount, func() {
+		lookup.applyPartIDs(partIDs, func() {
 			if remaining == nil {
 				lookup.finishLookup()
 			} else {
@@ -116,8 +109,8 @@ func (lookup *cutoffLookup) scanIndex(prefixes [][]byte, startKey []byte, pageLe
 	})
 }
 
-// selectParts returns the keys of the receipt rows whose span rows are in the period and contain one of the keys.
-func (lookup *cutoffLookup) selectParts(spanRows []*pb.Row) (partKeys [][]byte, _ error) {
+// selectParts returns the IDs of the parts whose span rows are in the period and contain one of the keys.
+func (lookup *cutoffLookup) selectParts(spanRows []*pb.Row) (partIDs []string, _ error) {
 	for _, row := range spanRows {
 		var hull pb.Span
 		err := hull.UnmarshalVT(row.Value)
@@ -128,11 +121,10 @@ func (lookup *cutoffLookup) selectParts(spanRows []*pb.Row) (partKeys [][]byte, 
 			continue
 		}
 		if commit := getCommitTimestamp(getPurgeID(row.Key)); lookup.CommittedAfter < commit && commit <= lookup.CommittedThrough {
-			_, suffix, _ := bytes.Cut(row.Key[len(spanPrefix):], []byte("/"))
-			partKeys = append(partKeys, append([]byte(receiptPrefix), suffix...))
+			partIDs = append(partIDs, getPartID(row.Key))
 		}
 	}
-	return partKeys, nil
+	return partIDs, nil
 }
 
 // getCutoffsIn returns the part of lookup.cutoffs that belongs to the keys in span.
@@ -145,8 +137,24 @@ func (lookup *cutoffLookup) getCutoffsIn(span keyspan.Span) []hlc.Timestamp {
 	return lookup.cutoffs[start : start+count]
 }
 
-// readParts applies the receipt rows at partKeys, batchLength at a time. Cutoffs.ExpiredThrough covers those that are absent.
-func (lookup *cutoffLookup) readParts(partKeys [][]byte, batchLength int, onApplied func()) {
+// applyPartIDs applies the receipt rows of partIDs. Cutoffs.ExpiredThrough covers those that are absent.
+func (lookup *cutoffLookup) applyPartIDs(partIDs []string, onApplied func()) {
+	isApplied := map[string]bool{}
+	listMissingKeys := func(makeKey func(partID string) []byte) (keys [][]byte) {
+		for _, partID := range partIDs {
+			if !isApplied[partID] {
+				keys = append(keys, makeKey(partID))
+			}
+		}
+		return keys
+	}
+	lookup.readParts(listMissingKeys(MakePartKey), pb.MaxMultiGetKeyCount, isApplied, func() {
+		lookup.readParts(listMissingKeys(makeLegacyPartKey), pb.MaxMultiGetKeyCount, isApplied, onApplied)
+	})
+}
+
+// readParts applies the receipt rows at partKeys, batchLength at a time, and adds their part IDs to isApplied.
+func (lookup *cutoffLookup) readParts(partKeys [][]byte, batchLength int, isApplied map[string]bool, onApplied func()) {
 	if len(partKeys) == 0 {
 		onApplied()
 		return
@@ -154,11 +162,14 @@ func (lookup *cutoffLookup) readParts(partKeys [][]byte, batchLength int, onAppl
 	count := min(len(partKeys), batchLength)
 	lookup.serveSystem(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: partKeys[:count]}}, func(response *pb.Response) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && count > 1 { // The rows exceed the size of a response.
-			lookup.readParts(partKeys, max(1, count/8), onApplied)
+			lookup.readParts(partKeys, max(1, count/8), isApplied, onApplied)
 			return
 		}
 		lookup.decodeRows(response, func(parts []*pb.Row, _ *pb.Span) {
-			lookup.applyParts(parts, func() { lookup.readParts(partKeys[count:], batchLength, onApplied) })
+			for _, part := range parts {
+				isApplied[getPartID(part.Key)] = true
+			}
+			lookup.applyParts(parts, func() { lookup.readParts(partKeys[count:], batchLength, isApplied, onApplied) })
 		})
 	})
 }

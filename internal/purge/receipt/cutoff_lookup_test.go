@@ -35,6 +35,7 @@ func (cluster *testCluster) findCutoffs(query CutoffQuery, maxKeyCount int) (res
 			for _, key := range request.MultiGet.Keys {
 				page.Rows = append(page.Rows, serveRequest(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row)
 			}
+			page.Rows = slices.DeleteFunc(page.Rows, func(row *pb.Row) bool { return row == nil })
 			response = &pb.Response{Scan: &pb.ScanPage{EncodedRows: shardpb.MustMarshal(&page), RowCount: uint32(len(page.Rows))}}
 		}
 		cost.requestCount++

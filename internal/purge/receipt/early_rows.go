@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"bytes"
-	"path"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -17,8 +16,8 @@ func makeEarlyRows(rows []*pb.Mutation, rowTimestamp hlc.Timestamp) (earlyRows [
 		if !bytes.HasPrefix(row.Key, []byte(spanPrefix)) {
 			continue
 		}
-		if purgeID := getPurgeID(row.Key); rowTimestamp < getCommitTimestamp(purgeID) {
-			key := earlyPrefix + purgeID + "/" + path.Base(string(row.Key))
+		if rowTimestamp < getCommitTimestamp(getPurgeID(row.Key)) {
+			key := earlyPrefix + getPartID(row.Key)
 			earlyRows = append(earlyRows, &pb.Mutation{Key: []byte(key), Value: row.Value})
 		}
 	}
@@ -27,7 +26,7 @@ func makeEarlyRows(rows []*pb.Mutation, rowTimestamp hlc.Timestamp) (earlyRows [
 
 // markUncheckedReceipts stores uncheckedThroughKey unless it exists. No publisher writes a row before that.
 func (service *Service) markUncheckedReceipts(done func(*pb.Error)) {
-	service.findLastRow(pb.NewSpan(makePrefixSpan(receiptPrefix)), func(newest *pb.Row, failure *pb.Error) {
+	service.findLastRow(pb.NewSpan(makePrefixSpan(legacyPartition)), func(newest *pb.Row, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 			return
@@ -37,7 +36,7 @@ func (service *Service) markUncheckedReceipts(done func(*pb.Error)) {
 			commit = getCommitTimestamp(getPurgeID(newest.Key))
 		}
 		key := []byte(uncheckedThroughKey)
-		service.options.Coordinator.ServeSystem(&pb.Request{Write: &pb.WriteRequest{
+		service.serve(&pb.Request{Write: &pb.WriteRequest{
 			Mutations:    []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(commit))}},
 			Precondition: &pb.Precondition{Key: key, IfAbsent: true},
 		}}, func(response *pb.Response) {

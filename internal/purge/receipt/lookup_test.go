@@ -22,7 +22,7 @@ func TestPurgeIsAbsentOnlyIfNoShardHoldsItsReceipt(t *testing.T) {
 	t.Parallel()
 	for _, isByName := range []bool{false, true} {
 		cluster := newTestCluster(t)
-		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(claimPrefix + "job"), Value: []byte{1}}}})
+		cluster.requireWrite(cluster.ServeSystem, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: ClaimRow.MakeKey("job"), Value: []byte{1}}}})
 		purgeID := cluster.runPurge("job").PurgeId
 		request := &pb.GetPurgeRequest{Id: purgeID}
 		if isByName {

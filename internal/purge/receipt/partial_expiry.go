@@ -1,8 +1,7 @@
 package receipt
 
 import (
-	"bytes"
-	"slices"
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,11 +28,29 @@ type expiryPass struct {
 	marks   watermark.Map
 	// boundsRow is the row at expiredKey, or nil. It is read before the receipts.
 	boundsRow *pb.Row
-	// receipt has the parts that were read of the last receipt, whose others may be on the next page.
-	receipt *shardpb.Receipt
-	// markDeletions remove the mark and its predecessors at the end.
-	markDeletions []*pb.Mutation
-	done          func(isComplete bool)
+	// purgeIDs holds the receipts that the pass reads, and partitions the prefixes that it has yet to start.
+	purgeIDs   keyspan.Span
+	partitions []string
+	// last has the parts that were read of the last receipt, whose others may be on the next page.
+	last *storedReceipt
+	// markKeys are those of the mark and its predecessors, which are removed at the end.
+	markKeys [][]byte
+	done     func(isComplete bool)
+}
+
+// storedReceipt is a receipt with the keys of its receipt rows and span rows.
+type storedReceipt struct {
+	receipt shardpb.Receipt
+	keys    [][]byte
+}
+
+func (stored *storedReceipt) addPart(row *pb.Row) error {
+	var part shardpb.Receipt
+	err := cmp.Or(part.UnmarshalVT(row.Value), stored.receipt.UnmarshalVT(row.Value)) // The latter appends the spans or keys.
+	if err == nil {
+		stored.keys = append(stored.keys, row.Key, makeSpanRow(getPartID(row.Key), &part).Key)
+	}
+	return err
 }
 
 func (expiry *partialExpiry) startPass(elapsed time.Duration) {
@@ -54,16 +71,17 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 			}
 		}}
 		for _, mark := range marks[:expiredCount] {
-			pass.markDeletions = append(pass.markDeletions, &pb.Mutation{Key: mark.Key, Delete: true})
+			pass.markKeys = append(pass.markKeys, mark.Key)
 		}
-		service.options.Coordinator.ServeSystem(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		service.serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 			if pass.boundsRow = response.Get.GetRow(); response.Error != nil {
 				pass.done(false)
 				return
 			}
 			service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
 				if isExpired {
-					pass.expirePage(pb.NewSpan(expiry.selectReceipts(decoded)))
+					pass.purgeIDs, pass.partitions = expiry.selectReceipts(decoded), listPartitions()
+					pass.expireNextPartition()
 				} else {
 					pass.done(false)
 				}
@@ -72,92 +90,93 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 	})
 }
 
-// selectReceipts returns the receipt rows that marks may cover. It omits those that the last pass kept for the same lagging spans.
+// selectReceipts returns the purge IDs that marks may cover. It omits those that the last pass kept for the same lagging spans.
 func (expiry *partialExpiry) selectReceipts(marks *directorypb.Watermarks) keyspan.Span {
 	base := marks.ToMap().Base
-	rows := keyspan.Span{Start: []byte(receiptPrefix), End: makeSpanAfter(receiptPrefix, base).Start}
+	purgeIDs := keyspan.Span{End: makeSpanAfter("", base).Start}
 	if finished := expiry.finished; finished != nil && finished.ToMap().Base < base &&
 		proto.Equal(&directorypb.Watermarks{Lagging: finished.Lagging}, &directorypb.Watermarks{Lagging: marks.Lagging}) {
-		rows.Start = makeSpanAfter(receiptPrefix, finished.ToMap().Base).Start
+		purgeIDs.Start = makeSpanAfter("", finished.ToMap().Base).Start
 	}
-	return rows
+	return purgeIDs
+}
+
+func (pass *expiryPass) expireNextPartition() {
+	if len(pass.partitions) == 0 {
+		pass.deleteRows(pass.markKeys, func() { pass.done(true) })
+		return
+	}
+	span := keyspan.AddPrefix(pass.partitions[0], pass.purgeIDs)
+	pass.partitions = pass.partitions[1:]
+	pass.expirePage(pb.NewSpan(span))
 }
 
 func (pass *expiryPass) expirePage(span *pb.Span) {
 	pass.service.readPage(&pb.ScanRequest{Span: span}, func(rows []*pb.Row, remaining *pb.Span, failure *pb.Error) {
-		var deletions []*pb.Mutation
+		var covered []*storedReceipt
+		finishReceipt := func(next *storedReceipt) {
+			if pass.last != nil && coversPurge(pass.marks, pass.last.receipt.ToPurge()) {
+				covered = append(covered, pass.last)
+			}
+			pass.last = next
+		}
 		for _, row := range rows {
-			if bytes.HasSuffix(row.Key, []byte("/0000")) {
-				deletions, pass.receipt = append(deletions, pass.makeDeletions()...), new(shardpb.Receipt)
-			} else if pass.receipt == nil || pass.receipt.GetPurgeID() != getPurgeID(row.Key) {
+			if isFirstPart(row.Key) {
+				finishReceipt(new(storedReceipt))
+			} else if pass.last == nil || pass.last.receipt.GetPurgeID() != getPurgeID(row.Key) {
 				continue // The receipt is incomplete.
 			}
-			if failure == nil {
-				failure = convertDecodeError(pass.receipt.UnmarshalVT(row.Value)) // This appends the part's spans or keys.
-			}
+			failure = cmp.Or(failure, convertDecodeError(pass.last.addPart(row)))
 		}
 		switch {
 		case failure != nil:
 			pass.done(false)
 		case remaining == nil:
-			pass.writeDeletions(slices.Concat(deletions, pass.makeDeletions(), pass.markDeletions), func() { pass.done(true) })
-		case len(deletions) == 0:
-			pass.expirePage(remaining)
+			finishReceipt(nil)
+			pass.deleteReceipts(covered, pass.expireNextPartition)
 		default:
-			pass.writeDeletions(deletions, func() { pass.expirePage(remaining) })
+			pass.deleteReceipts(covered, func() { pass.expirePage(remaining) })
 		}
 	})
 }
 
-// makeDeletions returns the deletions of all rows of pass.receipt if the mark covers it.
-func (pass *expiryPass) makeDeletions() (deletions []*pb.Mutation) {
-	receipt := pass.receipt
-	if receipt == nil || !coversPurge(pass.marks, receipt.ToPurge()) {
-		return nil
+// deleteReceipts keeps each name, with its claim, that belongs to another receipt: the rerun of a given-up purge has its own.
+func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, onStored func()) {
+	var receipts []*shardpb.Receipt
+	var keys [][]byte
+	for _, stored := range covered {
+		receipts = append(receipts, &stored.receipt)
+		keys = append(append(keys, stored.keys...), []byte(confirmedPrefix+stored.receipt.GetPurgeID()))
 	}
-	for _, row := range makeReceiptRows(receipt) {
-		deletions = append(deletions, &pb.Mutation{Key: row.Key, Delete: true})
-	}
-	deletions = append(deletions, &pb.Mutation{Key: []byte(confirmedPrefix + receipt.GetPurgeID()), Delete: true})
-	if receipt.Name != "" {
-		deletions = append(deletions, &pb.Mutation{Key: []byte(claimPrefix + receipt.Name), Delete: true})
-	}
-	return deletions
-}
-
-// writeDeletions keeps each name, with its claim, that belongs to a receipt which stays: the rerun of a given-up purge has its own.
-func (pass *expiryPass) writeDeletions(deletions []*pb.Mutation, onStored func()) {
-	var nameKeys [][]byte
-	isDeleted := map[string]bool{}
-	for _, deletion := range deletions {
-		if isDeleted[string(deletion.Key)] = true; bytes.HasPrefix(deletion.Key, []byte(namePrefix)) {
-			nameKeys = append(nameKeys, deletion.Key)
-		}
-	}
-	pass.service.getRows(nameKeys, func(names []*pb.Row, failure *pb.Error) {
+	pass.service.getNameValues(NameRow, receipts, func(purgeIDs map[string][]byte, failure *pb.Error) {
 		if failure != nil {
 			pass.done(false)
 			return
 		}
-		for _, name := range names {
-			if !isDeleted[receiptPrefix+string(name.Value)+"/0000"] {
-				isDeleted[string(name.Key)], isDeleted[claimPrefix+string(name.Key[len(namePrefix):])] = false, false
+		for _, receipt := range receipts {
+			if string(purgeIDs[receipt.Name]) == receipt.GetPurgeID() {
+				keys = append(keys, pass.service.listNameKeys(NameRow, receipt.Name)...)
+				keys = append(keys, pass.service.listNameKeys(ClaimRow, receipt.Name)...)
 			}
 		}
-		pass.storeDeletions(slices.DeleteFunc(deletions, func(deletion *pb.Mutation) bool { return !isDeleted[string(deletion.Key)] }), onStored)
+		pass.deleteRows(keys, onStored)
 	})
 }
 
-func (pass *expiryPass) storeDeletions(deletions []*pb.Mutation, onStored func()) {
-	// Format version 1 could give two receipts one name.
-	slices.SortFunc(deletions, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
-	deletions = slices.CompactFunc(deletions, func(left, right *pb.Mutation) bool { return bytes.Equal(left.Key, right.Key) })
+func (pass *expiryPass) deleteRows(keys [][]byte, onStored func()) {
+	if len(keys) == 0 {
+		onStored()
+		return
+	}
 	bounds := parseExpiryBounds(pass.boundsRow)
 	bounds.partial = max(bounds.partial, pass.marks.Base)
 	write := bounds.makeWrite(pass.boundsRow)
 	value := write.Mutations[0].Value
-	write.Mutations = append(write.Mutations, deletions...)
-	pass.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+	write.Cutoff = uint64(pass.marks.Base) // Each shard records it, in case a recovery loses the row at expiredKey.
+	for _, key := range keys {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: key, Delete: true})
+	}
+	pass.service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			pass.done(false)
 			return

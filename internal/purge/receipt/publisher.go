@@ -24,8 +24,8 @@ const (
 	maxWriteBytes = 256 << 10
 )
 
-// publisher moves receipts from the shards that the node leads to the directory, one round at a
-// time. A shard releases a receipt only after the directory has stored it, so a new leader may write
+// publisher moves receipts from the shards that the node leads to the system shards, one round at a
+// time. A shard releases a receipt only after it is stored there, so a new leader may write
 // the same rows again, but none is lost.
 type publisher struct {
 	service *Service
@@ -39,7 +39,7 @@ type publisher struct {
 
 type unpublished struct {
 	receipts []*shardpb.Receipt
-	// storedThrough is the log timestamp of the last receipt that the directory has acknowledged.
+	// storedThrough is the log timestamp of the last receipt that is stored.
 	storedThrough uint64
 }
 
@@ -95,7 +95,7 @@ func (publisher *publisher) runRound() {
 	publisher.writeReceipts(receipts, func(failure *pb.Error) {
 		options := &publisher.service.options
 		if failure != nil {
-			options.Logger.Warn("receipts wait for the directory", "error", failure)
+			options.Logger.Warn("receipts wait for the system shards", "error", failure)
 			options.Loop.Schedule(retryInterval, publisher.runRound)
 			return
 		}
@@ -113,29 +113,19 @@ func (publisher *publisher) runRound() {
 // writeReceipts stores the rows of receipts, and writes their claims again. Rows expire by their
 // timestamps, and a claim has to last as long as its receipt.
 func (publisher *publisher) writeReceipts(receipts []*shardpb.Receipt, done func(*pb.Error)) {
-	var claimKeys [][]byte
-	for _, receipt := range receipts {
-		if receipt.Name != "" {
-			claimKeys = append(claimKeys, []byte(claimPrefix+receipt.Name))
-		}
-	}
-	publisher.service.getRows(claimKeys, func(claimRows []*pb.Row, failure *pb.Error) {
+	publisher.service.getNameValues(ClaimRow, receipts, func(claims map[string][]byte, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 			return
-		}
-		claims := map[string][]byte{}
-		for _, row := range claimRows {
-			claims[string(row.Key)] = row.Value
 		}
 		var rows []*pb.Mutation
 		for _, receipt := range receipts {
 			rows = append(rows, makeReceiptRows(receipt)...)
 			// The ID and cutoff in the claim of a committed write never change, so this needs no precondition.
-			key, claim := claimPrefix+receipt.Name, new(purgepb.Claim)
-			if claim.UnmarshalVT(claims[key]) == nil && claim.Id != nil && requestid.IsSame(claim.Id, receipt.Id) {
+			claim := new(purgepb.Claim)
+			if claim.UnmarshalVT(claims[receipt.Name]) == nil && claim.Id != nil && requestid.IsSame(claim.Id, receipt.Id) {
 				claim.RemoveValueHash(receipt) // Otherwise this write could undo that of valueHashRemoval.
-				rows = append(rows, &pb.Mutation{Key: []byte(key), Value: shardpb.MustMarshal(claim)})
+				rows = append(rows, &pb.Mutation{Key: ClaimRow.MakeKey(receipt.Name), Value: shardpb.MustMarshal(claim)})
 			}
 		}
 		publisher.writeRows(rows, done)
@@ -144,7 +134,7 @@ func (publisher *publisher) writeReceipts(receipts []*shardpb.Receipt, done func
 
 // isNameRow reports whether row is a name or a claim, which shares the write of the receipt before it.
 func isNameRow(row *pb.Mutation) bool {
-	return bytes.HasPrefix(row.Key, []byte(namePrefix)) || bytes.HasPrefix(row.Key, []byte(claimPrefix))
+	return bytes.HasPrefix(row.Key, []byte(namePrefix))
 }
 
 // writeRows stores rows in order. Of two rows with one key in the same write, it keeps the first.
@@ -169,7 +159,7 @@ func (publisher *publisher) writeRows(rows []*pb.Mutation, done func(*pb.Error))
 			isAdded[key], write.Mutations, writeBytes = true, append(write.Mutations, rows[0]), writeBytes+rows[0].SizeVT()
 		}
 	}
-	publisher.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+	publisher.service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			done(response.Error)
 		} else {

@@ -30,7 +30,7 @@ func parseRunningTime(mark *pb.Row) time.Duration {
 	return time.Duration(nanoseconds)
 }
 
-// readRunningTime calls done with the current count, unless the directory fails. Outages and changes of leader lose time.
+// readRunningTime calls done with the current count, unless a read fails. Outages and changes of leader lose time.
 func (service *Service) readRunningTime(done func(time.Duration)) {
 	service.findLastRow(pb.NewSpan(makePrefixSpan(markPrefix)), func(mark *pb.Row, markFailure *pb.Error) {
 		service.findLastRow(pb.NewSpan(makePrefixSpan(partialMarkPrefix)), func(partialMark *pb.Row, failure *pb.Error) {
@@ -47,16 +47,13 @@ func (service *Service) readRunningTime(done func(time.Duration)) {
 	})
 }
 
-// Start makes the directory's leader record the erasure watermark periodically, and
+// scheduleRetentionPeriod makes the directory's leader record the erasure watermark periodically, and
 // remove the rows that were written before a watermark that is older than the retention. Each step
 // is idempotent, so a failure is left to the next period.
-func (service *Service) Start() {
-	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
-}
-
 func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval) {
 	options := &service.options
 	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, options.Holds.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
+		service.checkLegacyNames()
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
 			service.readRunningTime(func(elapsed time.Duration) {
@@ -84,7 +81,7 @@ func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix
 	}
 	key := []byte(prefix + formatTimestamp(watermark) + suffix)
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
-	service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+	service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error == nil {
 			service.runningTime = written
 		}
@@ -95,7 +92,7 @@ func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix
 }
 
 func (service *Service) expireRows(elapsed time.Duration) {
-	serve := service.options.Coordinator.ServeSystem
+	serve := service.serve
 	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 		if response.Error != nil {
 			return
@@ -126,18 +123,22 @@ func (service *Service) confirmExpiry(mark *pb.Row, elapsed time.Duration, done 
 }
 
 // FenceExpiry replaces the row at expiredKey, so that no removal that an earlier retention allowed can still commit.
-func (service *Service) FenceExpiry(done func(*pb.Error)) {
-	serve := service.options.Coordinator.ServeSystem
-	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
-		if response.Error != nil {
-			done(response.Error)
+func (service *Service) FenceExpiry(done func(*pb.Error)) { service.raiseExpiryBound(0, done) }
+
+// raiseExpiryBound replaces the row at expiredKey by one that covers the receipts through commit.
+func (store rowStore) raiseExpiryBound(commit hlc.Timestamp, done func(*pb.Error)) {
+	store.getRow(expiredKey, func(row *pb.Row, failure *pb.Error) {
+		if failure != nil {
+			done(failure)
 			return
 		}
-		serve(&pb.Request{Write: parseExpiryBounds(response.Get.Row).makeWrite(response.Get.Row)}, func(response *pb.Response) {
-			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED { // A pass may continue from its own write.
-				service.FenceExpiry(done)
+		bounds := parseExpiryBounds(row)
+		bounds.partial = max(bounds.partial, commit)
+		store.writeRows(bounds.makeWrite(row), func(failure *pb.Error) {
+			if failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED { // A pass may continue from its own write.
+				store.raiseExpiryBound(commit, done)
 			} else {
-				done(response.Error)
+				done(failure)
 			}
 		})
 	})
@@ -152,7 +153,7 @@ func (service *Service) expireThrough(watermark hlc.Timestamp, previous *pb.Row,
 	service.findExpiryCutoff(watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
 		if service.isExpiring = false; failure == nil {
 			request := &pb.Request{Write: makeExpiration(watermark, cutoff, previous)}
-			service.options.Coordinator.ServeSystem(request, func(*pb.Response) { done() })
+			service.serve(request, func(*pb.Response) { done() })
 		}
 	})
 }

@@ -1,26 +1,27 @@
 package receipt
 
 import (
+	"bytes"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// The rows of the directory shard, as specified in docs/formats/receipts.md. One range delete
-// over rowPrefix expires them all by age.
+// The rows of the system shards, as specified in docs/formats/receipts.md. One range delete over rowPrefix expires them all by age.
 const (
-	rowPrefix         = "purge/"
-	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans or keys
+	rowPrefix         = identity.DirectoryEndKey + "/"
+	receiptPrefix     = rowPrefix + "by-id/"         // PARTITION/PURGE_ID/PART: shardpb.Receipt, with some of the spans or keys
+	namePrefix        = rowPrefix + "by-name/"       // HASH/name/NAME: the purge ID; HASH/claim/NAME: purgepb.Claim
 	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans or keys
 	earlyPrefix       = rowPrefix + "early/"         // PURGE_ID/PART: a copy of a span row that has a low timestamp
-	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
-	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
 	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
 	confirmedPrefix   = rowPrefix + "confirmed/"     // PURGE_ID: empty; the row's timestamp says when the purge was known to be erased
@@ -60,6 +61,11 @@ func getPurgeID(key []byte) string {
 	segments := strings.Split(string(key), "/")
 	return segments[len(segments)-2]
 }
+
+// getPartID returns PURGE_ID/PART, the end of the key of a receipt row, a span row or an early row.
+func getPartID(key []byte) string { return getPurgeID(key) + "/" + path.Base(string(key)) }
+
+func isFirstPart(key []byte) bool { return bytes.HasSuffix(key, []byte("/0000")) }
 
 func getCommitTimestamp(purgeID string) hlc.Timestamp {
 	commit, _ := shardpb.ParsePurgeID(purgeID)
@@ -103,18 +109,22 @@ func getPartHull(part *shardpb.Receipt) keyspan.Span {
 	return keyspan.Span{Start: part.Keys[0], End: keyspan.GetSuccessor(part.Keys[len(part.Keys)-1])}
 }
 
+// makeSpanRow returns the span row of the part whose key ends with partID, which is PURGE_ID/PART.
+func makeSpanRow(partID string, part *shardpb.Receipt) *pb.Mutation {
+	hull := getPartHull(part)
+	key := fmt.Appendf(nil, "%s%x/%s", spanPrefix, hull.GetCoveringPrefix(maxIndexedPrefixBytes), partID)
+	return &pb.Mutation{Key: key, Value: shardpb.MustMarshal(pb.NewSpan(hull))}
+}
+
 // makeReceiptRows returns the rows of receipt. Part 0 comes last, so a receipt that has it is complete.
 func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
 	purgeID := receipt.GetPurgeID()
 	for number, part := range slices.Backward(splitReceipt(receipt)) {
-		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getPartHull(part)
-		spanKey := fmt.Appendf(nil, "%s%x/%s", spanPrefix, hull.GetCoveringPrefix(maxIndexedPrefixBytes), suffix)
-		rows = append(rows,
-			&pb.Mutation{Key: spanKey, Value: shardpb.MustMarshal(pb.NewSpan(hull))},
-			&pb.Mutation{Key: []byte(receiptPrefix + suffix), Value: shardpb.MustMarshal(part)})
+		partID := fmt.Sprintf("%s/%04d", purgeID, number)
+		rows = append(rows, makeSpanRow(partID, part), &pb.Mutation{Key: MakePartKey(partID), Value: shardpb.MustMarshal(part)})
 	}
 	if receipt.Name != "" {
-		rows = append(rows, &pb.Mutation{Key: []byte(namePrefix + receipt.Name), Value: []byte(purgeID)})
+		rows = append(rows, &pb.Mutation{Key: NameRow.MakeKey(receipt.Name), Value: []byte(purgeID)})
 	}
 	return rows
 }

@@ -43,8 +43,14 @@ type Stats struct {
 
 // Service is one node's access to the receipts. It belongs to the node's loop.
 type Service struct {
-	options   Options
-	publisher publisher
+	// rowStore waits for repair.
+	rowStore
+	options Options
+	repair  recoveryRepair
+	// lacksLegacyNames is set once it is known that no name has a legacy row.
+	// hasReadLegacyName is set if a lookup has read the key of one since the last check.
+	lacksLegacyNames, hasReadLegacyName bool
+	publisher                           publisher
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime
@@ -57,10 +63,28 @@ type Service struct {
 // NewService returns a service that publishes the receipts of options.Store. It is called before the loop runs.
 func NewService(options Options) *Service {
 	service := &Service{options: options, markedThrough: map[string]hlc.Timestamp{}}
+	service.rowStore = rowStore{serve: service.ServeSystem}
+	service.repair = newRecoveryRepair(options.Coordinator.ServeSystem, options.Directory.GetRecoveries())
 	service.partialExpiry.service = service
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
 	return service
+}
+
+// Start begins the periodic work, most of which only the directory's leader does. It runs on the loop.
+func (service *Service) Start() {
+	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
+}
+
+// ServeSystem serves a request for the rows of receipts. After a recovery, it first waits until those agree with each other.
+func (service *Service) ServeSystem(request *pb.Request, respond func(*pb.Response)) {
+	service.repair.waitUntilComplete(func(failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+		} else {
+			service.options.Coordinator.ServeSystem(request, respond)
+		}
+	})
 }
 
 // GetStats returns the current counters.

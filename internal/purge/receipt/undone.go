@@ -37,7 +37,7 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 // purges that overlap the hull of its keys and did not commit before it. Those include its own.
 func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string, failure *pb.Error)) {
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(undonePrefix + purge.Id)}}}
-	service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+	service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
 			done(nil, response.Error)
 			return
@@ -47,7 +47,7 @@ func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string
 	})
 }
 
-// listRecoveredMarks returns the marks in span that the plans of recoveries imply. The directory may store them too.
+// listRecoveredMarks returns the marks in span that the plans of recoveries imply. The system shards may store them too.
 func (service *Service) listRecoveredMarks(span keyspan.Span) (marks []*pb.Row) {
 	for _, plan := range service.options.Directory.GetRecoveries() {
 		for _, purgeID := range plan.UndonePurgeIds {

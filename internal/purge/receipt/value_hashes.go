@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -36,7 +37,7 @@ func (removal *valueHashRemoval) startPass() {
 			}
 			removal.upgradeTimestamp = max(parseTimestamp(row.Value), hlc.Timestamp(row.Timestamp))
 		}
-		removal.visitClaims(nil, pb.NewSpan(makePrefixSpan(claimPrefix)))
+		removal.visitClaims(nil, pb.NewSpan(keyspan.FromPrefix(ClaimRow.makeLegacyKey(""))))
 	})
 }
 
@@ -67,7 +68,7 @@ func (removal *valueHashRemoval) visitClaims(rows []*pb.Row, remaining *pb.Span)
 
 // rewriteClaim applies RemoveValueHash to claim, the value of row, unless it is from a later format. It then calls done.
 func (removal *valueHashRemoval) rewriteClaim(row *pb.Row, claim *purgepb.Claim, done func()) {
-	removal.service.FindNamedReceipt(string(row.Key[len(claimPrefix):]), func(receipt *shardpb.Receipt, failure *pb.Error) {
+	removal.service.FindNamedReceipt(string(row.Key[len(ClaimRow.makeLegacyKey("")):]), func(receipt *shardpb.Receipt, failure *pb.Error) {
 		switch {
 		case removal.stopIfFailed(failure):
 		case hlc.Timestamp(cmp.Or(receipt.GetCommitTimestamp(), row.Timestamp)) <= removal.upgradeTimestamp && claim.RemoveValueHash(receipt):
@@ -80,7 +81,7 @@ func (removal *valueHashRemoval) rewriteClaim(row *pb.Row, claim *purgepb.Claim,
 
 func (removal *valueHashRemoval) writeRow(row *pb.Mutation, precondition *pb.Precondition, done func()) {
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{row}, Precondition: precondition}
-	removal.service.options.Coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+	removal.service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if !removal.stopIfFailed(response.Error) {
 			done()
 		}

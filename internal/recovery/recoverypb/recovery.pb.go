@@ -547,8 +547,12 @@ type Contents struct {
 	UncommittedPurges []string `protobuf:"bytes,5,rep,name=uncommitted_purges,json=uncommittedPurges,proto3" json:"uncommitted_purges,omitempty"`
 	// As in the shard's Metadata, with those of the unapplied loads.
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a system shard: the committed entries have resolved its part of every write that committed at or below this timestamp.
+	ResolvedTimestamp uint64 `protobuf:"fixed64,20,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
+	// Of a system shard: as in its Metadata, with the cutoffs of the unapplied writes.
+	HighestCutoff uint64 `protobuf:"fixed64,21,opt,name=highest_cutoff,json=highestCutoff,proto3" json:"highest_cutoff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contents) Reset() {
@@ -623,6 +627,20 @@ func (x *Contents) GetUndonePurgeIds() []string {
 	return nil
 }
 
+func (x *Contents) GetResolvedTimestamp() uint64 {
+	if x != nil {
+		return x.ResolvedTimestamp
+	}
+	return 0
+}
+
+func (x *Contents) GetHighestCutoff() uint64 {
+	if x != nil {
+		return x.HighestCutoff
+	}
+	return 0
+}
+
 // Plan founds a successor from the frozen disks of its members.
 type Plan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,17 +648,20 @@ type Plan struct {
 	SuccessorId   uint64                 `protobuf:"fixed64,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// In the order of their IDs.
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// The directory, and then the data shards, which cover all keys in order.
+	// The system shards, and then the data shards. Each of the two covers its key space in order.
 	Shards []*ShardPlan `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The successor assigns IDs from these on. A lower node ID that is no member's never runs in it.
 	NextNodeId  uint32 `protobuf:"varint,5,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
 	NextShardId uint64 `protobuf:"varint,6,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	// At or above every inherited timestamp, and below every commit of the successor.
 	StartTimestamp uint64 `protobuf:"fixed64,7,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
-	// Those of the selected logs, in ascending order. These purges are undone even if the directory has lost their marks.
+	// Those of the selected logs, in ascending order. These purges are undone even if a system shard has lost their marks.
 	UndonePurgeIds []string `protobuf:"bytes,8,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lowest resolved_timestamp and the highest highest_cutoff of the selected logs of the system shards.
+	SystemResolvedThrough uint64 `protobuf:"fixed64,20,opt,name=system_resolved_through,json=systemResolvedThrough,proto3" json:"system_resolved_through,omitempty"`
+	SystemCutoff          uint64 `protobuf:"fixed64,21,opt,name=system_cutoff,json=systemCutoff,proto3" json:"system_cutoff,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -727,6 +748,20 @@ func (x *Plan) GetUndonePurgeIds() []string {
 		return x.UndonePurgeIds
 	}
 	return nil
+}
+
+func (x *Plan) GetSystemResolvedThrough() uint64 {
+	if x != nil {
+		return x.SystemResolvedThrough
+	}
+	return 0
+}
+
+func (x *Plan) GetSystemCutoff() uint64 {
+	if x != nil {
+		return x.SystemCutoff
+	}
+	return 0
 }
 
 type Member struct {
@@ -1047,14 +1082,16 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12:\n" +
-	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\x91\x02\n" +
+	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\xe7\x02\n" +
 	"\bContents\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x12'\n" +
 	"\x0fprepared_purges\x18\x02 \x03(\tR\x0epreparedPurges\x12%\n" +
 	"\x0epending_purges\x18\x03 \x03(\tR\rpendingPurges\x12/\n" +
 	"\x13committed_timestamp\x18\x04 \x01(\x06R\x12committedTimestamp\x12-\n" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
-	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\"\xda\x02\n" +
+	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12-\n" +
+	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
+	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xb7\x03\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1064,7 +1101,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"nextNodeId\x12\"\n" +
 	"\rnext_shard_id\x18\x06 \x01(\x04R\vnextShardId\x12'\n" +
 	"\x0fstart_timestamp\x18\a \x01(\x06R\x0estartTimestamp\x12(\n" +
-	"\x10undone_purge_ids\x18\b \x03(\tR\x0eundonePurgeIds\"\x82\x01\n" +
+	"\x10undone_purge_ids\x18\b \x03(\tR\x0eundonePurgeIds\x126\n" +
+	"\x17system_resolved_through\x18\x14 \x01(\x06R\x15systemResolvedThrough\x12#\n" +
+	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +

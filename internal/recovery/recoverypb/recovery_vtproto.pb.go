@@ -580,6 +580,22 @@ func (m *Contents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HighestCutoff))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.ResolvedTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ResolvedTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if len(m.UndonePurgeIds) > 0 {
 		for iNdEx := len(m.UndonePurgeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UndonePurgeIds[iNdEx])
@@ -660,6 +676,22 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SystemCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SystemCutoff))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.SystemResolvedThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SystemResolvedThrough))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.UndonePurgeIds) > 0 {
 		for iNdEx := len(m.UndonePurgeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1259,6 +1291,12 @@ func (m *Contents) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ResolvedTimestamp != 0 {
+		n += 10
+	}
+	if m.HighestCutoff != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1301,6 +1339,12 @@ func (m *Plan) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SystemResolvedThrough != 0 {
+		n += 10
+	}
+	if m.SystemCutoff != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2817,6 +2861,26 @@ func (m *Contents) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UndonePurgeIds = append(m.UndonePurgeIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
+			}
+			m.ResolvedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResolvedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCutoff", wireType)
+			}
+			m.HighestCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3036,6 +3100,26 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UndonePurgeIds = append(m.UndonePurgeIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemResolvedThrough", wireType)
+			}
+			m.SystemResolvedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SystemResolvedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemCutoff", wireType)
+			}
+			m.SystemCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SystemCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5143,6 +5227,26 @@ func (m *Contents) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UndonePurgeIds = append(m.UndonePurgeIds, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
+			}
+			m.ResolvedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResolvedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCutoff", wireType)
+			}
+			m.HighestCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5366,6 +5470,26 @@ func (m *Plan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UndonePurgeIds = append(m.UndonePurgeIds, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemResolvedThrough", wireType)
+			}
+			m.SystemResolvedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SystemResolvedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SystemCutoff", wireType)
+			}
+			m.SystemCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SystemCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,14 +74,14 @@ type purgeService struct {
 	catalog *receipt.Catalog
 }
 
-// NewPurgeCatalog returns a reader of the directory's receipts.
+// NewPurgeCatalog returns a reader of the receipts.
 func (server *Server) NewPurgeCatalog() *receipt.Catalog {
 	waitForReceipts := func(ctx context.Context) error {
 		return guard.WaitWithoutPermit(ctx, func() error { return server.ConfirmReceipts(ctx) })
 	}
 	return &receipt.Catalog{WaitForReceipts: waitForReceipts, ServeSystem: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		return backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
-			server.Node.Coordinator.ServeSystem(request, func(response *pb.Response) { done(response, response.Error) })
+			server.Node.Purges.Receipts.ServeSystem(request, func(response *pb.Response) { done(response, response.Error) })
 		})
 	}}
 }
@@ -172,7 +172,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	return found, nil
 }
 
-// ConfirmReceipts returns once the directory holds the receipt of every purge that was acknowledged before the call.
+// ConfirmReceipts returns once the system shards hold the receipt of every purge that was acknowledged before the call.
 func (server *Server) ConfirmReceipts(ctx context.Context) error {
 	failure, err := backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Error, *pb.Error)) {
 		server.Node.Coordinator.WaitForReceipts(func(failure *pb.Error) { done(failure, nil) })
