@@ -11,6 +11,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Fixing a default cutoff](cutoff-fence.md)
 - [Bounding callers' timestamps](future-timestamps.md)
 - [When a cross-shard commit becomes visible](commit-visibility.md)
+- [A cross-shard write in two log rounds](two-round-commit.md)
 
 ## Purges and erasure
 

@@ -105,14 +105,17 @@ func New(options Options) *Coordinator {
 		Loop: options.Loop, Random: options.Random, IsUp: options.Liveness.IsLive, SendProbe: coordinator.sendProbe,
 	})
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
+	floorMethod.Handle(options.Endpoint, coordinator.handleFloorRequest)
 	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
 		respond(&coordinatorpb.Probe{Route: coordinator.FindRoute(probe.Key, probe.IsSystem)})
 	})
 	options.Store.Subscribe(store.Observer{
-		OnLeaderState:    coordinator.observeLeaderState,
-		OnLeadershipLost: coordinator.observeLeadershipLost,
-		OnPendingWrite:   coordinator.observePendingWrite,
+		OnLeaderState:        coordinator.observeLeaderState,
+		OnLeadershipLost:     coordinator.observeLeadershipLost,
+		OnPendingWrite:       coordinator.observePendingWrite,
+		OnCrossShardProposal: coordinator.observeCrossShardProposal,
+		OnBlockedRead:        coordinator.observeBlockedRead,
 		OnUnverifiedRetry: func(write *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
 			options.Loop.Post(func() { coordinator.VerifyRetry(write, result, respond) })
 		},

@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -63,11 +62,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 			store.Voters.QueryLeaderFloor(handler.shardID, request.CampaignTerm)
 		}
 	case request.GetDecision != nil:
-		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
-			// Without a record, the write aborted, or every part that its commit needed is resolved.
-			pending := state.FindPending(shardpb.ConvertRequestID(request.GetDecision))
-			return &coordinatorpb.ShardResponse{IsInProgress: pending != nil && pending.Error == nil}
-		})
+		handler.readState(nil, handler.getDecision)
 	case request.FindResult != nil:
 		handler.readState(nil, handler.findResult)
 	case request.CheckPreparedPuts != nil:

@@ -6,9 +6,8 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -42,24 +41,36 @@ func (led *ledShard) newJob(timeout time.Duration) *job {
 	return &job{coordinator: led.coordinator, isSystem: led.id.IsSystem(), timeout: timeout}
 }
 
-// observeLeaderState starts or resumes the commit of each pending write.
-func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, state *shard.State) {
+func (coordinator *Coordinator) getOrCreateLedShard(shardID identity.ShardID) *ledShard {
 	led := coordinator.ledShards[shardID]
 	if led == nil {
-		if len(state.Pending)+len(state.Prepared) == 0 {
-			return
-		}
 		led = &ledShard{
-			coordinator: coordinator, id: shardID,
+			coordinator: coordinator, id: shardID, state: new(shard.State),
 			commits: map[tombstone.RequestID]*commit{}, querying: map[tombstone.RequestID]bool{},
 		}
 		led.queryJob = led.newJob(requestTimeout)
 		coordinator.ledShards[shardID] = led
 	}
-	var known []*shard.PendingWrite
-	if led.state != nil {
-		known = led.state.Pending
+	return led
+}
+
+// findCommit returns the commit of the write id whose home is shardID, or nil.
+func (coordinator *Coordinator) findCommit(shardID identity.ShardID, id tombstone.RequestID) *commit {
+	if led := coordinator.ledShards[shardID]; led != nil {
+		return led.commits[id]
 	}
+	return nil
+}
+
+// observeLeaderState starts or resumes the commit of each pending write.
+func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, state *shard.State) {
+	var known []*shard.PendingWrite
+	if led := coordinator.ledShards[shardID]; led != nil {
+		known = led.state.Pending
+	} else if len(state.Pending)+len(state.Prepared) == 0 {
+		return
+	}
+	led := coordinator.getOrCreateLedShard(shardID)
 	led.state = state
 	for _, pending := range state.Pending {
 		// Both lists are sorted, and share their unchanged records, which need not be read.
@@ -68,8 +79,10 @@ func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, sta
 		}
 		if len(known) > 0 && known[0] == pending {
 			known = known[1:]
-		} else if led.commits[pending.GetRequestID()] == nil {
+		} else if commit := led.commits[pending.GetRequestID()]; commit == nil {
 			led.startCommit(pending)
+		} else if commit.early != nil {
+			commit.adoptPending(pending)
 		}
 	}
 	led.scheduleCheck()
@@ -91,13 +104,11 @@ func (coordinator *Coordinator) observeLeadershipLost(shardID identity.ShardID) 
 // commit runs on the logged request, because a retry may carry another cutoff.
 func (coordinator *Coordinator) observePendingWrite(shardID identity.ShardID, request *pb.WriteRequest, respond Responder) {
 	addResponder := func() bool {
-		if led := coordinator.ledShards[shardID]; led != nil {
-			if commit := led.commits[shardpb.ConvertRequestID(request.Id)]; commit != nil {
-				commit.addResponder(respond)
-				return true
-			}
+		commit := coordinator.findCommit(shardID, shardpb.ConvertRequestID(request.Id))
+		if commit != nil {
+			commit.addResponder(respond)
 		}
-		return false
+		return commit != nil
 	}
 	if addResponder() {
 		return
@@ -115,19 +126,19 @@ func newInterruptedError(shardID identity.ShardID) *pb.Error {
 }
 
 // propose logs command on the shard, with retries until job is cancelled. done gets a success
-// or WRONG_SHARD.
-func (led *ledShard) propose(job *job, command *shardpb.Command, done func(shard.Result)) {
+// or WRONG_SHARD. onStamp, which may be nil, gets the timestamp of each attempt.
+func (led *ledShard) propose(job *job, command *shardpb.Command, onStamp func(hlc.Timestamp), done func(shard.Result)) {
 	if job.isCancelled {
 		return
 	}
 	options := &led.coordinator.options
-	options.Store.Propose(led.id, command, func(result shard.Result) {
+	options.Store.ProposeStamped(led.id, command, onStamp, func(result shard.Result) {
 		switch {
 		case job.isCancelled:
 		case result.Error == nil || result.Error.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD:
 			done(result)
 		default:
-			options.Loop.Schedule(proposeRetryDelay, func() { led.propose(job, command, done) })
+			options.Loop.Schedule(proposeRetryDelay, func() { led.propose(job, command, onStamp, done) })
 		}
 	})
 }
@@ -153,27 +164,10 @@ func (led *ledShard) checkPrepared() {
 	for _, prepared := range led.state.Prepared {
 		id := prepared.GetRequestID()
 		if previous != nil && previous.FindPrepared(id) != nil && !led.querying[id] {
-			led.queryDecision(prepared)
+			led.querying[id] = true
+			led.coordinator.stats.DecisionQueryCount++
+			led.queryDecision(prepared, 0, func(bool) { delete(led.querying, id) })
 		}
 	}
 	led.scheduleCheck()
-}
-
-func (led *ledShard) queryDecision(prepared *shard.PreparedWrite) {
-	id := prepared.GetRequestID()
-	led.querying[id] = true
-	led.coordinator.stats.DecisionQueryCount++
-	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-		return &coordinatorpb.ShardRequest{GetDecision: prepared.Part.Id}
-	}
-	led.queryJob.newKeyCall(prepared.HomeKey, buildRequest, func(response *coordinatorpb.ShardResponse) {
-		if response.Error != nil || response.IsInProgress {
-			delete(led.querying, id)
-			return
-		}
-		discard := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{
-			Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey),
-		}}
-		led.propose(led.queryJob, &shardpb.Command{Kind: discard}, func(shard.Result) { delete(led.querying, id) })
-	}).start()
 }

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // commitCommand logs command on the shard of key.
@@ -26,6 +28,19 @@ func (cluster *testCluster) commitCommand(key string, command *shardpb.Command) 
 
 // prepareWrite prepares a put of "x", and returns a function that commits it above the shard's timestamp.
 func (cluster *testCluster) prepareWrite() (commitWrite func() uint64) {
+	home, homeID := cluster.findLeader("a")
+	if participant, _ := cluster.findLeader("x"); participant == home {
+		target := cluster.getNextNode(home)
+		home.process.Post(func() { require.Nil(cluster.t, home.Store.TransferLeader(homeID, target.id)) })
+		cluster.world.RunFor(time.Second)
+	}
+	// The home shard has no such write, so its answer would discard the part.
+	cluster.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+		const kindRequest, shardMethodID, headerBytes = 1, 1, 10
+		request := new(coordinatorpb.ShardRequest)
+		return channel != transport.ChannelRPC || payload[0] != kindRequest || payload[1] != shardMethodID ||
+			request.UnmarshalVT(payload[headerBytes:]) != nil || request.GetDecision == nil
+	})
 	write := newPuts("a", "x").Write
 	write.Id = cluster.newRequestID()
 	prepare := shardpb.NewPrepare(write, keyspan.Span{Start: []byte("g")})

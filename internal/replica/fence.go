@@ -23,6 +23,8 @@ type fenceState struct {
 	queryTime    time.Duration
 	// rejoinIndex and rejoinTerm identify the last entry with a rejoin that the replica has logged.
 	rejoinIndex, rejoinTerm uint64
+	// minCutoff is at or above each timestamp that RaiseMinCutoff has had on this node, in any process.
+	minCutoff hlc.Timestamp
 }
 
 // recordLeaderFloor notes that the leader of term has logged timestamp, or has it as its floor.
@@ -86,6 +88,28 @@ func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
 		status.MinGeneration = max(status.MinGeneration-1, generation)
 	}
 	return status, true
+}
+
+// GetTermChecksum returns a checksum of the replica's term and rejoins, and whether it is a ready leader.
+// The checksum is zero unless the replica is verified, and generation is the last one of its state and of its log.
+func (replica *Replica) GetTermChecksum(generation uint64) (checksum uint64, isLeader bool) {
+	if replica.isClosed || !replica.rejoin.IsCurrent() || replica.state.Descriptor.Generation != generation ||
+		len(replica.descriptorChangeIndexes) > 0 || replica.isExcludedFromPolls() {
+		return 0, false
+	}
+	checksum = rand.NewPCG(replica.raft.GetTerm(), replica.fence.computeRejoinChecksum(replica.state)).Uint64()
+	return checksum | 1, replica.leadership != nil && replica.leadership.isReady
+}
+
+// RaiseMinCutoff makes the cutoffs that poll the replica cover timestamp, which the node's floor has reached.
+// That survives a restart once the floor does.
+func (replica *Replica) RaiseMinCutoff(timestamp hlc.Timestamp) {
+	replica.fence.minCutoff = max(replica.fence.minCutoff, timestamp)
+}
+
+// GetMinCutoff returns a timestamp at or above every write that the replica has logged, or has been ordered for.
+func (replica *Replica) GetMinCutoff() hlc.Timestamp {
+	return max(replica.highestLogTimestamp, replica.fence.minCutoff)
 }
 
 // getCommitTerm returns the term of the last entry that is known to be committed, or zero.

@@ -65,6 +65,11 @@ func (host *Host) CanSyncFloor(timestamp hlc.Timestamp) bool {
 	return timestamp <= host.floor.durable || host.hasLogBudget(0)
 }
 
+// IsFloorDurable reports whether the floor is at or above timestamp after a restart.
+func (host *Host) IsFloorDurable(timestamp hlc.Timestamp) bool {
+	return timestamp <= host.floor.durable
+}
+
 // SyncFloor raises the floor to timestamp, and calls done once that survives a restart.
 func (host *Host) SyncFloor(timestamp hlc.Timestamp, done func()) {
 	if host.RaiseFloor(timestamp); timestamp <= host.floor.durable {

@@ -40,14 +40,15 @@ func makePrefixRange(span keyspan.Span) prefixRange {
 type preparedBounds struct {
 	prefixRange
 	prepared *PreparedWrite
+	marks    *partMarks
 }
 
-func makePreparedBounds(prepared *PreparedWrite) preparedBounds {
+func makePreparedBounds(prepared *PreparedWrite, marks *partMarks) preparedBounds {
 	mutations := prepared.GetPart().GetMutations() // SortPart has sorted them.
 	if len(mutations) == 0 || len(prepared.GetPart().GetRangeDeletes()) > 0 {
-		return preparedBounds{prefixRange{last: maxKeyPrefix}, prepared}
+		return preparedBounds{prefixRange{last: maxKeyPrefix}, prepared, marks}
 	}
-	return preparedBounds{prefixRange{makeKeyPrefix(mutations[0].Key), makeKeyPrefix(mutations[len(mutations)-1].Key)}, prepared}
+	return preparedBounds{prefixRange{makeKeyPrefix(mutations[0].Key), makeKeyPrefix(mutations[len(mutations)-1].Key)}, prepared, marks}
 }
 
 func (bounds preparedBounds) describesWrite(prepared *PreparedWrite) bool {
@@ -57,11 +58,26 @@ func (bounds preparedBounds) describesWrite(prepared *PreparedWrite) bool {
 // updatePreparedBounds replaces preparedBounds if Prepared has changed. state is not published.
 func (state *State) updatePreparedBounds() {
 	described := state.Prepared[:min(len(state.Prepared), maxPreparedBoundsCount)]
-	if !slices.EqualFunc(state.preparedBounds, described, preparedBounds.describesWrite) {
-		state.preparedBounds = slices.Grow([]preparedBounds(nil), len(described))
-		for _, prepared := range described {
-			state.preparedBounds = append(state.preparedBounds, makePreparedBounds(prepared))
+	previous := state.preparedBounds
+	if slices.EqualFunc(previous, described, preparedBounds.describesWrite) {
+		return
+	}
+	state.preparedBounds = slices.Grow([]preparedBounds(nil), len(described))
+	for _, prepared := range described {
+		for len(previous) > 0 && previous[0].prepared != prepared && previous[0].prepared.GetRequestID().Compare(prepared.GetRequestID()) < 0 {
+			previous = previous[1:]
 		}
+		var bounds preparedBounds
+		switch {
+		case len(previous) > 0 && previous[0].prepared == prepared:
+			bounds, previous = previous[0], previous[1:]
+		case len(previous) > 0 && previous[0].prepared.Timestamp == prepared.Timestamp &&
+			previous[0].prepared.GetRequestID() == prepared.GetRequestID():
+			bounds = makePreparedBounds(prepared, previous[0].marks)
+		default:
+			bounds = makePreparedBounds(prepared, new(partMarks))
+		}
+		state.preparedBounds = append(state.preparedBounds, bounds)
 	}
 }
 

@@ -79,7 +79,14 @@ func (state *State) GetReadThreshold() hlc.Timestamp {
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or
 // below readTimestamp, or nil. readTimestamp is at most HighestTimestamp, so a write that this shard
 // has yet to decide does not qualify: its commit timestamp is that of a later entry here.
-func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Timestamp) (newest *PreparedWrite) {
+func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Timestamp) *PreparedWrite {
+	return state.FindAwaitedWrite(span, readTimestamp, nil)
+}
+
+// FindAwaitedWrite is FindBlockingWrite for a latest read, which must also include a write that has committed above readTimestamp.
+// The commit bound of a part counts only if isUndecided is nil or holds for it.
+func (state *State) FindAwaitedWrite(span keyspan.Span, readTimestamp hlc.Timestamp, isUndecided func(*PreparedWrite) bool,
+) (newest *PreparedWrite) {
 	if len(state.Prepared) == 0 {
 		return nil
 	}
@@ -89,6 +96,10 @@ func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Times
 			continue
 		}
 		if hlc.Timestamp(prepared.Timestamp) > readTimestamp || prepared.Timestamp <= newest.GetTimestamp() || !prepared.Overlaps(span) {
+			continue
+		}
+		if marks := state.getMarks(index); marks != nil && (prepared.IsInstalled && marks.isOrdered.Load() ||
+			marks.commitBound.Load() >= uint64(readTimestamp) && (isUndecided == nil || isUndecided(prepared))) {
 			continue
 		}
 		pending := state.FindPending(prepared.GetRequestID())

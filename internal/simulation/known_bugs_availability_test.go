@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 const (
@@ -85,6 +86,10 @@ func TestHealthyShardIsReadableWhileThePurgesHomeShardHasNoQuorum(t *testing.T) 
 		scenario.client.runWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{makeKeySpan(1, 8)}}, cutoffFromClient, func(*pb.Error) {})
 		require.True(scenario.t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
 		scenario.dropShardMessages(firstShard)
+		removeDrop := scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			return 0, decodeShardRequest(channel, payload).GetGetDecision() != nil // Messages between nodes still confirm the home leader.
+		})
+		defer removeDrop()
 		scenario.runFor(10 * time.Second)
 		require.Nil(scenario.t, scenario.tryGet(9, 0))
 		assert.NoError(knownbug.ExpectFailure(scenario.t, "known-blocked-reads"), scenario.requireNoOtherFailure(scenario.tryGet(7, 0), "no response"))

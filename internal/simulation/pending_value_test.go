@@ -9,7 +9,9 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // The home shard loses its quorum between the Decide and the Finish of a cross-shard write, which is acknowledged.
@@ -51,6 +53,9 @@ func TestAcknowledgedWriteWithoutItsParticipantsKeepsNoPurgedValue(t *testing.T)
 	scenario.transferLeader(firstShard+1, scenario.machines[2])
 	scenario.transferLeader(firstShard+2, scenario.machines[2])
 	scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetResolve() != nil })
+	scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+		return 0, isFloorRequest(channel, payload) // With a floor, Order resolves the parts.
+	})
 	write := scenario.makePuts(1, scenario.keyCount/2, scenario.keyCount-1)
 	write.HomePosition = 1
 	require.Nil(t, scenario.serveWrite(scenario.machines[4], write).Error)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -25,6 +26,9 @@ type Observer struct {
 	// OnPendingWrite takes over the response to a logged write that crosses shards. Exactly one
 	// observer sets it.
 	OnPendingWrite func(identity.ShardID, *pb.WriteRequest, Responder)
+	// OnCrossShardProposal and OnBlockedRead are those of replica.Listener. At most one observer sets them.
+	OnCrossShardProposal func(identity.ShardID, *shard.State, *pb.WriteRequest, Responder) Responder
+	OnBlockedRead        func(id identity.ShardID, prepared *shard.PreparedWrite, timestamp hlc.Timestamp, onUndecided func())
 	// OnUnverifiedRetry takes over the response to a retry whose result has no hash of its values. At most one observer sets it.
 	OnUnverifiedRetry func(*pb.WriteRequest, *pb.WriteResponse, Responder)
 }

@@ -139,11 +139,7 @@ func (store *Store) findReplica(id identity.ShardID) (*replica.Replica, *pb.Erro
 
 // Propose logs a command that does not change the descriptor, on a shard that this node leads.
 func (store *Store) Propose(id identity.ShardID, command *shardpb.Command, done func(shard.Result)) {
-	if target, failure := store.findReplica(id); failure != nil {
-		done(shard.Result{Error: failure})
-	} else {
-		target.Propose(command, done)
-	}
+	store.ProposeStamped(id, command, nil, done)
 }
 
 // ReadState reads the state of a shard that this node leads, linearizably. If span is not nil, it

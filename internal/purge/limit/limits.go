@@ -79,6 +79,9 @@ func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 		}
 		switch {
 		case remainingCount < 0:
+		case failure.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE && check.hasNewShards(parts):
+			remainingCount = 0
+			check.checkParts(check.checker.divideByShard(check.spans), done)
 		case failure != nil:
 			remainingCount = 0
 			done(failure)
@@ -91,6 +94,13 @@ func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 		finishStep(stored.Error)
 	})
 	check.checker.confirmLimits(check.spans, finishStep)
+}
+
+// hasNewShards reports whether the cached descriptors of the spans have changed since parts was made.
+func (check *limitCheck) hasNewShards(parts []shardPart) bool {
+	return !slices.EqualFunc(parts, check.checker.divideByShard(check.spans), func(left, right shardPart) bool {
+		return left.route.GetShard().GetGeneration() == right.route.GetShard().GetGeneration()
+	})
 }
 
 func (check *limitCheck) refusePurge(format string, arguments ...any) *pb.Error {

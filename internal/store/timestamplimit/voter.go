@@ -46,7 +46,7 @@ func (reporter *VoterReporter) MakeVoterReport(voter *replica.Replica) *storepb.
 	}
 	report := &storepb.VoterReport{
 		ShardId: uint64(voter.GetShardID()), ReplicaId: uint64(voter.GetID()), MinGeneration: status.MinGeneration,
-		CoversChildren: status.CoversChildren, LogTimestamp: uint64(voter.GetHighestLogTimestamp()),
+		CoversChildren: status.CoversChildren, LogTimestamp: uint64(voter.GetMinCutoff()),
 		Term: status.Term, LeaderFloor: uint64(status.LeaderFloor), LastIndex: status.LastIndex, LastTerm: status.LastTerm,
 		IsVoter: status.IsVoter, CanLead: reporter.Host.Liveness.CanLead(reporter.Host.Node), RejoinChecksum: status.RejoinChecksum,
 		Incarnation: uint64(status.Own.Incarnation), RejoinTimestamp: uint64(status.Own.Timestamp), Rejoins: status.Rejoins,

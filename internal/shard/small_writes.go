@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"cmp"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	// maxBriefStepBytes bounds the part that a step applies on the event loop. The step's own size does not show that work.
+	maxBriefStepBytes = 4 << 10
+	// maxEarlyPrepareBytes bounds a write whose request and parts are in memory at once.
+	maxEarlyPrepareBytes = 256 << 10
+)
+
+// isPlainWriteWithin reports whether request has only puts and point deletes, and encodes to at most maxBytes.
+func isPlainWriteWithin(request *pb.WriteRequest, maxBytes int) bool {
+	return len(request.GetMutations()) > 0 && request.Precondition == nil && !request.IsPurge() && request.SealChange == nil &&
+		request.SizeVT() <= maxBytes
+}
+
+// IsBriefStep reports whether command continues a cross-shard write whose apply is short and cannot block.
+func (state *State) IsBriefStep(command *shardpb.Command) bool {
+	if id := cmp.Or(command.GetDecide().GetId(), command.GetFinish().GetId()); id != nil {
+		return isPlainWriteWithin(state.FindPending(shardpb.ConvertRequestID(id)).GetRequest(), maxBriefStepBytes)
+	}
+	resolve := cmp.Or(command.GetOrder().GetResolve(), command.GetResolve())
+	return resolve != nil && isPlainWriteWithin(state.FindPrepared(shardpb.ConvertRequestID(resolve.Id)).GetPart(), maxBriefStepBytes)
+}
+
+// CanPrepareEarly reports whether the participants of request may prepare before this shard, its home, has logged it.
+// Such a write is unlikely to fail here, which would leave their parts behind, and all of its attempts have the same parts.
+func (state *State) CanPrepareEarly(request *pb.WriteRequest) bool {
+	return isPlainWriteWithin(request, maxEarlyPrepareBytes) && !state.putsSealedKey(request)
+}
