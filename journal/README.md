@@ -89,6 +89,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 ## The server process
 
 - [The server process: one port, formation, status](server-process.md)
+- [Version gates and rolling upgrades](version-gates.md)
 - [Wake-ups, pacing and processors](event-loop.md)
 - [Packets per node, and an interval that follows the load](packets.md)
 - [Keeping a node within its memory](memory-limit.md)
