@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -126,6 +127,7 @@ func Open(options Options) (*Directory, error) {
 		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
 		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader,
+		GetLayout: func() placement.Layout { return directory.catalog.GetLayout() },
 		CallService: func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse)) {
 			directory.callService(request, callTimeout, done)
 		},

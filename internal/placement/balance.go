@@ -8,105 +8,20 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// The planner minimizes the sum of the squares of the nodes' loads. A move must lower it by a
+// The planner minimizes the sum of the squares of the nodes' loads, each divided by the node's weight.
+// A move must lower it by a
 // margin, so no sequence of moves repeats, and it starts only for a node outside the thresholds.
 const (
 	highLoadThreshold = 0.10
 	lowLoadThreshold  = 0.20
-	// The margin grows above marginCopysetCount: among more copysets, the noise makes the best one look better.
-	balanceMargin      = 0.03
-	marginCopysetCount = 100
+	// The margin grows above marginNodeCount: among more nodes, the noise makes some move look better.
+	balanceMargin   = 0.03
+	marginNodeCount = 64
 	// minMovedShardLoad is a fraction of the mean shard's load.
 	minMovedShardLoad = 0.5
-	// A search visits every copyset. These limits keep one plan to a few milliseconds.
-	maxSearchCount         = 256
-	maxVisitedCopysetCount = 16 << 10
+	// maxSearchCount keeps one plan to a few milliseconds.
+	maxSearchCount = 256
 )
-
-// loadVector holds bytes, requests per second and replica count, as fractions of a node's mean.
-type loadVector [3]float64
-
-const bytesDimension, requestRateDimension = 0, 1
-
-// minLoadScale replaces a smaller mean, so that differences between nearly idle nodes move nothing.
-var minLoadScale = loadVector{8 << 20, 500, 50}
-
-func (vector loadVector) dot(other loadVector) float64 {
-	return vector[0]*other[0] + vector[1]*other[1] + vector[2]*other[2]
-}
-
-func (vector *loadVector) add(other loadVector, factor float64) {
-	for dimension := range vector {
-		vector[dimension] += factor * other[dimension]
-	}
-}
-
-func computeMeanShardLoad(shards []Shard) loadVector {
-	var sum loadVector
-	for _, shard := range shards {
-		if !shard.IsUnmeasured {
-			sum.add(loadVector{float64(shard.Bytes), shard.RequestRate, 1}, 1)
-		}
-	}
-	measuredCount := max(sum[2], 1)
-	return loadVector{sum[bytesDimension] / measuredCount, sum[requestRateDimension] / measuredCount, 1}
-}
-
-// estimateLoad returns the shard's load before normalization.
-func (planner *planner) estimateLoad(shard *Shard) loadVector {
-	if shard.IsUnmeasured {
-		return planner.meanShardLoad
-	}
-	return loadVector{float64(shard.Bytes), shard.RequestRate, 1}
-}
-
-func (planner *planner) computeLoads() {
-	var mean loadVector
-	for index := range planner.shards {
-		shard := &planner.shards[index]
-		shard.load = planner.estimateLoad(shard.Shard)
-		mean.add(shard.load, float64(len(shard.destination))/float64(max(planner.memberCount, 1)))
-	}
-	normalize := func(vector loadVector) loadVector {
-		for dimension := range vector {
-			vector[dimension] /= max(mean[dimension], minLoadScale[dimension])
-		}
-		return vector
-	}
-	planner.meanLoad = normalize(mean)
-	for index := range planner.shards {
-		shard := &planner.shards[index]
-		shard.load = normalize(shard.load)
-		planner.addLoad(shard.destination, shard.load, 1)
-		if shard.IsUnmeasured {
-			for _, member := range shard.destination {
-				planner.isUnmeasured[member] = true
-			}
-		}
-	}
-}
-
-func (planner *planner) getLoad(node identity.NodeID) *loadVector {
-	load := planner.loads[node]
-	if load == nil {
-		load = &loadVector{}
-		planner.loads[node] = load
-	}
-	return load
-}
-
-func (planner *planner) addLoad(copyset Copyset, load loadVector, factor float64) {
-	for _, member := range copyset {
-		planner.getLoad(member).add(load, factor)
-	}
-}
-
-func (planner *planner) sumLoads(copyset Copyset) (sum loadVector) {
-	for _, member := range copyset {
-		sum.add(*planner.getLoad(member), 1)
-	}
-	return sum
-}
 
 // deviation is a node's greatest distance from the mean.
 type deviation struct {
@@ -119,13 +34,13 @@ type deviation struct {
 }
 
 func (planner *planner) getDeviation(node identity.NodeID) (greatest deviation) {
-	for dimension, load := range planner.getLoad(node) {
+	for dimension, load := range planner.getLoad(node).loadVector {
 		excess := load - planner.meanLoad[dimension]
 		if ratio := max(excess/highLoadThreshold, -excess/lowLoadThreshold); ratio > greatest.ratio {
 			greatest = deviation{ratio: ratio, dimension: dimension, isHigh: excess > 0}
 		}
 	}
-	greatest.isUnmeasured = planner.isUnmeasured[node]
+	greatest.isUnmeasured = planner.getLoad(node).isUnmeasured
 	return greatest
 }
 
@@ -142,7 +57,7 @@ func (planner *planner) findOutliers() []Outlier {
 }
 
 func (planner *planner) isMeasured(copyset Copyset) bool {
-	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return planner.isUnmeasured[member] })
+	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return planner.getLoad(member).isUnmeasured })
 }
 
 // balanceNodes starts one move for each lasting outlier in turn, while that helps and budget remains.
@@ -156,7 +71,7 @@ func (planner *planner) balanceNodes() {
 	if len(queue) == 0 {
 		return
 	}
-	residents := make([][]*plannedShard, len(planner.plan.Copysets))
+	residents := make([][]*plannedShard, len(planner.copysets))
 	for index := range planner.shards {
 		shard := &planner.shards[index]
 		if shard.copysetIndex >= 0 && planner.isSettled(shard) && planner.isMeasured(shard.voters) &&
@@ -164,8 +79,7 @@ func (planner *planner) balanceNodes() {
 			residents[shard.copysetIndex] = append(residents[shard.copysetIndex], shard)
 		}
 	}
-	searchLimit := min(maxSearchCount, 1+maxVisitedCopysetCount/max(len(residents), 1))
-	for searchCount := 0; searchCount < searchLimit && len(queue) > 0; queue = queue[1:] {
+	for searchCount := 0; searchCount < maxSearchCount && len(queue) > 0; queue = queue[1:] {
 		outlier := queue[0]
 		deviation := planner.getDeviation(outlier.Node)
 		if deviation.ratio <= 1 {
@@ -190,45 +104,84 @@ type candidateMove struct {
 	gain float64
 }
 
-// findBestMove searches the moves that take a replica from a node above the mean, or bring one to a
-// node below it. It ignores shards that are too small to reduce the deviation. isBlocked is true
-// if a move with a gain waits for budget.
-func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (best candidateMove, isBlocked bool) {
-	meanShardLoad := planner.meanLoad[deviation.dimension] * float64(planner.memberCount) /
-		float64(planner.replicationFactor*len(planner.shards))
-	copysets := planner.plan.Copysets
-	margin := balanceMargin * math.Sqrt(max(1, float64(len(copysets))/marginCopysetCount))
-	var ownLoads []loadVector
-	for _, ownIndex := range planner.memberships[node] {
-		ownLoads = append(ownLoads, planner.sumLoads(copysets[ownIndex]))
+// findBestMove searches the moves that take a replica from a node above the mean, or bring one to a node below it. It moves several
+// replicas of a shard only if no move of fewer helps. isBlocked is true if a move with a gain waits for budget.
+func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (_ candidateMove, isBlocked bool) {
+	search := moveSearch{planner: planner, dimension: deviation.dimension}
+	for stepCount := 1; stepCount < planner.replicationFactor && search.best.shard == nil && !search.isBlocked; stepCount++ {
+		for _, ownIndex := range planner.memberships[node] {
+			for _, otherIndex := range planner.listNearCopysets(planner.copysets[ownIndex], node, stepCount) {
+				if deviation.isHigh {
+					search.visitShards(residents[ownIndex], planner.copysets[otherIndex])
+				} else {
+					search.visitShards(residents[otherIndex], planner.copysets[ownIndex])
+				}
+			}
+		}
 	}
-	for otherIndex, other := range copysets {
-		if other.Contains(node) {
+	return search.best, search.isBlocked
+}
+
+// listNearCopysets returns the indexes of the copysets that lack stepCount members of copyset, excluded among them.
+func (planner *planner) listNearCopysets(copyset Copyset, excluded identity.NodeID, stepCount int) (indexes []int) {
+	others := copyset.Replace(excluded, 0)
+	for _, member := range others[:min(stepCount, len(others))] {
+		for _, index := range planner.memberships[member] {
+			if other := planner.copysets[index]; !other.Contains(excluded) && copyset.countMissing(other) == stepCount {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// moveSearch finds the move with the highest gain. It ignores shards that are too small to reduce a deviation in dimension.
+type moveSearch struct {
+	*planner
+	dimension int
+	best      candidateMove
+	isBlocked bool
+}
+
+// visitShards considers the move of each of shards, which have the same voters, to target.
+func (search *moveSearch) visitShards(shards []*plannedShard, target Copyset) {
+	if len(shards) == 0 {
+		return
+	}
+	source := shards[0].voters
+	if !search.canMove(source, target) || !search.isMeasured(target) || search.countDegraded(target) > search.countDegraded(source) {
+		return
+	}
+	// Half of the decrease of the sum of squares is load * (difference - curvature * load).
+	difference, curvature := search.sumLoads(source), 0.0
+	difference.add(search.sumLoads(target), -1)
+	margin := balanceMargin * math.Sqrt(max(1, float64(search.memberCount)/marginNodeCount))
+	difference.add(loadVector{margin, margin, margin}, -float64(target.countMissing(source)))
+	for _, member := range slices.Concat(source, target) {
+		if source.Contains(member) != target.Contains(member) {
+			curvature += 0.5 / search.getLoad(member).weight
+		}
+	}
+	meanShardLoad := search.meanLoad[search.dimension] * float64(search.memberCount) / float64(search.replicationFactor*len(search.shards))
+	for _, shard := range shards {
+		gain := shard.load.dot(difference) - curvature*shard.load.dot(shard.load)
+		if gain <= search.best.gain || shard.load[search.dimension] < minMovedShardLoad*meanShardLoad || shard.isBusy {
 			continue
 		}
-		otherLoad := planner.sumLoads(other)
-		for position, ownIndex := range planner.memberships[node] {
-			difference := ownLoads[position]
-			difference.add(otherLoad, -1)
-			sourceIndex, target, sign := ownIndex, other, 1.0
-			if !deviation.isHigh {
-				sourceIndex, target, sign = otherIndex, copysets[ownIndex], -1.0
-			}
-			replicaCount := float64(target.countMissing(copysets[sourceIndex]))
-			for _, shard := range residents[sourceIndex] {
-				gain := sign*shard.load.dot(difference)/replicaCount - shard.load.dot(shard.load) -
-					shard.load.dot(loadVector{margin, margin, margin})
-				if gain <= best.gain || shard.load[deviation.dimension] < minMovedShardLoad*meanShardLoad || shard.isBusy ||
-					!planner.canMove(shard.voters, target) || !planner.isMeasured(target) {
-					continue
-				}
-				if planner.canStartMove(shard, target) {
-					best = candidateMove{shard: shard, target: target, gain: gain}
-				} else {
-					isBlocked = true
-				}
-			}
+		if search.canStartMove(shard, target) {
+			search.best = candidateMove{shard: shard, target: target, gain: gain}
+		} else {
+			search.isBlocked = true
 		}
 	}
-	return best, isBlocked
+}
+
+func (topology *Topology) countDegraded(copyset Copyset) (count int) {
+	for _, member := range copyset {
+		if topology.GetNode(member).IsDegraded {
+			count++
+		}
+	}
+	return count
 }

@@ -17,8 +17,15 @@ type Node struct {
 	IsLive bool
 	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
 	IsLeaving bool
-	// IsFull is true if its disk has no room for more replicas.
+	// IsFull is true if it can receive no replica.
 	IsFull bool
+	// IsOutOfSpace is true if its replicas cannot store new rows. They move until it has space again.
+	IsOutOfSpace bool
+	// IsDegraded is true if it is much slower than its peers. Balancing gives it no replica of a healthy node.
+	IsDegraded bool
+	// Capacity is its rate of work in any unit, and CapacityBytes the space for its replicas. Zero is unknown.
+	Capacity      float64
+	CapacityBytes uint64
 	// SpareBytes is the free space above its reserve, or zero if unknown.
 	SpareBytes uint64
 	// IsLastingOutlier permits moves that reduce the node's deviation. History decides it.
@@ -26,7 +33,12 @@ type Node struct {
 }
 
 // CanReceive reports whether a replica may be added to the node.
-func (node Node) CanReceive() bool { return node.IsLive && !node.IsLeaving && !node.IsFull }
+func (node Node) CanReceive() bool {
+	return node.IsLive && !node.IsLeaving && !node.IsFull && !node.IsOutOfSpace
+}
+
+// mustShed reports whether the node's replicas need a repair.
+func (node Node) mustShed() bool { return node.IsLeaving || node.IsOutOfSpace }
 
 // Shard describes one shard.
 type Shard struct {
@@ -111,6 +123,7 @@ type Topology struct {
 	nodesByID map[identity.NodeID]Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
+	zoneCount   int
 	// zoneLimit is the most replicas of one shard in one zone: a minority, unless the zones are too few or too small.
 	zoneLimit int
 }
@@ -126,6 +139,7 @@ func NewTopology(nodes []Node, replicationFactor int) *Topology {
 			zoneSizes[node.Zone]++
 		}
 	}
+	topology.zoneCount = len(zoneSizes)
 	for topology.zoneLimit = replicationFactor / 2; ; topology.zoneLimit++ {
 		capacity := 0
 		for _, size := range zoneSizes {
@@ -188,8 +202,8 @@ func (topology *Topology) isLive(copyset Copyset) bool {
 	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return !topology.GetNode(member).IsLive })
 }
 
-func (topology *Topology) hasLeavingNode(copyset Copyset) bool {
-	return slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return topology.GetNode(member).IsLeaving })
+func (topology *Topology) hasSheddingNode(copyset Copyset) bool {
+	return slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return topology.GetNode(member).mustShed() })
 }
 
 func (topology *Topology) hasLiveQuorum(descriptor *pb.ShardDescriptor) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -85,8 +84,8 @@ func (fleet *modelFleet) measureUsages() {
 	}
 }
 
-// runFor returns the number of moves that start. In each round, one node misses its reports.
-func (fleet *modelFleet) runFor(duration time.Duration) (moveCount int) {
+// runFor returns the number of replicas that the started moves copy. In each round, one node misses its reports.
+func (fleet *modelFleet) runFor(duration time.Duration) (copyCount int) {
 	for endTime := fleet.now + duration; fleet.now < endTime; fleet.now += fleetRoundDuration {
 		fleet.measureUsages()
 		silentIndex := fleet.random.IntN(len(fleet.nodes))
@@ -94,17 +93,17 @@ func (fleet *modelFleet) runFor(duration time.Duration) (moveCount int) {
 			node := &fleet.nodes[index]
 			node.IsLive, node.IsLastingOutlier = index != silentIndex, fleet.history.IsLastingOutlier(node.ID, fleet.now)
 		}
-		copysets := fleet.copysets
+		layout := fleet.layout
 		plan, _ := fleet.runRound()
-		require.True(fleet.t, slices.EqualFunc(copysets, plan.Copysets, slices.Equal), "the copysets changed at %v", fleet.now)
+		require.True(fleet.t, layout.Equal(plan.Layout), "the layout changed at %v", fleet.now)
 		fleet.history.RecordPlan(plan, len(fleet.nodes), fleet.now)
 		for _, move := range plan.Moves {
 			if move.Target != nil {
-				moveCount++
+				copyCount += move.Target.countMissing(GetVoters(move.Descriptor))
 			}
 		}
 	}
-	return moveCount
+	return copyCount
 }
 
 func TestBalancedFleetMovesNothing(t *testing.T) {
@@ -123,12 +122,12 @@ func TestFleetWithHotChannelsConverges(t *testing.T) {
 	fleet := newModelFleet(t, true)
 	getTrueRate := func(shard Shard) float64 { return fleet.rates[shard.Descriptor.Id-1] }
 	initialImbalance := fleet.getImbalance(getTrueRate)
-	t.Log("moves until the load is balanced:", fleet.runFor(3*time.Minute+30*time.Second))
+	t.Log("copies until the load is balanced:", fleet.runFor(3*time.Minute+30*time.Second))
 	t.Logf("highest request rate to the mean: %.2f, then %.2f", initialImbalance, fleet.getImbalance(getTrueRate))
 	require.Less(t, fleet.getImbalance(getTrueRate), 1.6)
-	require.Less(t, fleet.runFor(time.Minute), 15)
+	require.Less(t, fleet.runFor(time.Minute), 15*pb.DefaultReplicationFactor)
 	fleet.replaceDirectoryLeader()
-	require.Less(t, fleet.runFor(time.Minute), 30)
+	require.Less(t, fleet.runFor(time.Minute), 30*pb.DefaultReplicationFactor)
 }
 
 var fleetMinuteCount = flag.Int("minutes", 0, "the virtual duration of TestFleetMovesPerMinute, which is skipped if zero")
@@ -139,15 +138,15 @@ func TestFleetMovesPerMinute(t *testing.T) {
 		t.Skip("a measurement; run it with -v -minutes 30")
 	}
 	fleet := newModelFleet(t, true)
-	var moveCounts []int
+	var copyCounts []int
 	for minute := range *fleetMinuteCount {
 		if 3*minute >= 2**fleetMinuteCount {
 			fleet.replaceDirectoryLeader()
 		}
-		moveCounts = append(moveCounts, fleet.runFor(time.Minute))
+		copyCounts = append(copyCounts, fleet.runFor(time.Minute))
 	}
-	t.Log(moveCounts)
-	require.Less(t, moveCounts[len(moveCounts)-1], moveCounts[0]/10)
+	t.Log(copyCounts)
+	require.Less(t, copyCounts[len(copyCounts)-1], copyCounts[0]/10)
 }
 
 // BenchmarkMakeFleetPlan times a plan without a search, and one with the most searches.
@@ -158,7 +157,7 @@ func BenchmarkMakeFleetPlan(b *testing.B) {
 	for _, canBalance := range []bool{false, true} {
 		b.Run(fmt.Sprint("balance=", canBalance), func(b *testing.B) {
 			for b.Loop() {
-				MakePlan(Input{Topology: fleet.getTopology(), Shards: fleet.shards, Copysets: fleet.copysets, CanBalance: canBalance})
+				MakePlan(Input{Topology: fleet.getTopology(), Shards: fleet.shards, Layout: fleet.layout, CanBalance: canBalance})
 			}
 		})
 	}

@@ -15,10 +15,12 @@ import (
 const (
 	minOutlierDelay = 5 * time.Second
 	maxOutlierDelay = 10 * time.Minute
-	// MembershipChangePeriod is how long the members of a new copyset wait only minOutlierDelay.
+	// minRequestRateDelay outlasts the backlog of an outage, which says nothing about the lasting load.
+	minRequestRateDelay = time.Minute
+	// MembershipChangePeriod is how long the members of a changed link wait only minOutlierDelay.
 	MembershipChangePeriod = time.Minute
 	// moveDelayPerNode paces balancing, because every node receives each descriptor of a move.
-	moveDelayPerNode = 200 * time.Microsecond
+	moveDelayPerNode = 50 * time.Microsecond
 )
 
 // Outlier is a node whose load is outside the thresholds.
@@ -40,7 +42,7 @@ type outlierState struct {
 // History decides from consecutive plans which outliers are balanced. Its times are monotonic.
 type History struct {
 	outliers map[identity.NodeID]outlierState
-	// changeTimes holds when each node got a new copyset, within MembershipChangePeriod.
+	// changeTimes holds when a link of each node last changed, within MembershipChangePeriod.
 	changeTimes               map[identity.NodeID]time.Duration
 	planTime, nextBalanceTime time.Duration
 }
@@ -53,14 +55,16 @@ func (history *History) IsLastingOutlier(node identity.NodeID, now time.Duration
 	return history.outliers[node].progress >= 1 && now >= history.nextBalanceTime
 }
 
-// RecordCopysets notes the members of the copysets that are in current and not in previous.
-func (history *History) RecordCopysets(previous, current []Copyset, changeTime time.Duration) {
-	isOld := make(map[copysetKey]bool, len(previous))
-	for _, copyset := range previous {
-		isOld[copyset.getKey()] = true
-	}
-	for _, node := range slices.Concat(slices.DeleteFunc(slices.Clone(current), func(copyset Copyset) bool { return isOld[copyset.getKey()] })...) {
-		history.changeTimes[node] = changeTime
+// RecordLayout notes the members of the links that are in current and not in previous.
+func (history *History) RecordLayout(previous, current Layout, changeTime time.Duration) {
+	oldGroups := slices.SortedFunc(slices.Values(previous.listGroups()), slices.Compare)
+	for _, group := range current.listGroups() {
+		if _, isOld := slices.BinarySearchFunc(oldGroups, group, slices.Compare); isOld {
+			continue
+		}
+		for _, node := range group {
+			history.changeTimes[node] = changeTime
+		}
 	}
 }
 
@@ -92,5 +96,9 @@ func (history *History) getDelay(outlier Outlier, state outlierState) time.Durat
 		return minOutlierDelay
 	}
 	ratio := max(1, outlier.ratio-state.toleratedRatio)
-	return max(minOutlierDelay, time.Duration(float64(maxOutlierDelay)/(ratio*ratio*ratio)))
+	delay := time.Duration(float64(maxOutlierDelay) / (ratio * ratio * ratio))
+	if outlier.dimension == requestRateDimension {
+		return max(minRequestRateDelay, delay)
+	}
+	return max(minOutlierDelay, delay)
 }

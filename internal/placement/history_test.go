@@ -31,6 +31,7 @@ func TestOutlierDelayFallsWithTheDeviation(t *testing.T) {
 		"at the threshold":           {deviation: deviation{ratio: 1}, expected: 10 * time.Minute},
 		"twice the threshold":        {deviation: deviation{ratio: 2}, expected: 75 * time.Second},
 		"far outside":                {deviation: deviation{ratio: 20}, expected: 5 * time.Second},
+		"far outside, request rate":  {deviation: deviation{ratio: 20, dimension: requestRateDimension}, expected: time.Minute},
 		"new copyset":                {deviation: deviation{ratio: 1}, hasNewCopyset: true, expected: 5 * time.Second},
 		"new copyset, request rate":  {deviation: deviation{ratio: 1, dimension: requestRateDimension}, hasNewCopyset: true, expected: 10 * time.Minute},
 		"stuck":                      {deviation: deviation{ratio: 9}, stuckRatio: 9, expected: 10 * time.Minute},
@@ -39,9 +40,9 @@ func TestOutlierDelayFallsWithTheDeviation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			history := NewHistory()
-			history.RecordCopysets([]Copyset{{1, 7}}, []Copyset{{1, 7}, {2, 3}}, 0)
+			history.RecordLayout(Layout{Cells: []Copyset{{1, 7}}}, Layout{Cells: []Copyset{{1, 7}, {2, 3}}}, 0)
 			if test.hasNewCopyset {
-				history.RecordCopysets(nil, []Copyset{{2, 7}}, 0)
+				history.RecordLayout(Layout{}, Layout{Cells: []Copyset{{2, 7}}}, 0)
 			}
 			if test.stuckRatio > 0 {
 				history.RecordPlan(Plan{Outliers: []Outlier{{Node: 7, IsStuck: true, deviation: deviation{ratio: test.stuckRatio}}}}, 900, 0)
@@ -54,7 +55,7 @@ func TestOutlierDelayFallsWithTheDeviation(t *testing.T) {
 func TestBalanceMovesArePacedByTheNodeCount(t *testing.T) {
 	history, outlier := NewHistory(), Outlier{Node: 7, deviation: deviation{ratio: 20}}
 	now := measureDelay(history, outlier)
-	history.RecordPlan(Plan{Outliers: []Outlier{outlier}, BalanceMoveCount: 20}, 1000, now)
+	history.RecordPlan(Plan{Outliers: []Outlier{outlier}, BalanceMoveCount: 80}, 1000, now)
 	require.False(t, history.IsLastingOutlier(7, now+3*time.Second))
 	require.True(t, history.IsLastingOutlier(7, now+4*time.Second))
 }
@@ -71,7 +72,7 @@ func TestUnmeasuredShardsAreNotEmpty(t *testing.T) {
 
 	// The budget of a repair is that of large shards.
 	cluster.nodes[6].IsLive, cluster.nodes[6].IsLeaving = false, true
-	plan = MakePlan(Input{Topology: cluster.getTopology(), Shards: cluster.shards, Copysets: cluster.copysets})
+	plan = MakePlan(Input{Topology: cluster.getTopology(), Shards: cluster.shards, Layout: cluster.layout})
 	require.NotEmpty(t, plan.Moves)
 	receivedCounts := map[identity.NodeID]int{}
 	for _, move := range plan.Moves {

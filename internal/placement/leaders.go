@@ -55,12 +55,16 @@ func (load *LeaderLoad) Add(shardCount, requestRate float64) {
 	load.RequestRate += shardCount * requestRate
 }
 
-// ShouldTransfer reports whether a leadership with requestRate should go from source to target.
-func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64) bool {
+// ShouldTransfer reports whether a leadership with requestRate should go from source to target. preference is from CellIndex.GetPreference.
+func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64, preference int) bool {
 	// The square root covers the sampling error of low rates.
-	margin := max(leaderMargin*mean.GetWeight(), math.Sqrt(source.RequestRate))
-	isUneven := source.GetWeight() > highLeaderLoad*mean.GetWeight() || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
-	return isUneven && target.GetWeight()+requestRate+idleShardWeight+margin < source.GetWeight()
+	weight, margin := requestRate+idleShardWeight, max(leaderMargin*mean.GetWeight(), math.Sqrt(source.RequestRate))
+	highLoad, newTargetLoad := highLeaderLoad*mean.GetWeight(), target.GetWeight()+weight
+	isUneven := source.GetWeight() > highLoad || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
+	if preference < 0 { // Only an overloaded node gives a leadership away from its cell, so none returns at once.
+		isUneven = source.GetWeight() > highLoad+margin
+	}
+	return isUneven && newTargetLoad+margin < source.GetWeight() || preference > 0 && newTargetLoad <= highLoad
 }
 
 // IsUrgentTransfer reports whether two loads are too far apart to be a fluctuation.
@@ -74,6 +78,8 @@ type Leadership struct {
 	RequestRate float64
 	// Candidates are the voters that could lead instead.
 	Candidates []identity.NodeID
+	// GetPreference returns the preference of a transfer to candidate.
+	GetPreference func(candidate identity.NodeID) int
 }
 
 // Transfer is one leadership to offer.
@@ -83,22 +89,26 @@ type Transfer struct {
 	Target      identity.NodeID
 }
 
-// PlanTransfers offers the busiest leaderships first, each to its least loaded candidate.
+// PlanTransfers offers the busiest leaderships first, each to its preferred, then least loaded, candidate.
 // It reorders leaderships and adds the offers to peerLoads.
 func PlanTransfers(own, mean LeaderLoad, peerLoads map[identity.NodeID]LeaderLoad, leaderships []Leadership) []Transfer {
 	slices.SortStableFunc(leaderships, func(left, right Leadership) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
 	var transfers []Transfer
 	for _, leadership := range leaderships {
 		var target identity.NodeID
+		var targetPreference int
 		for _, candidate := range leadership.Candidates {
-			if load, isKnown := peerLoads[candidate]; isKnown && (target == 0 || load.GetWeight() < peerLoads[target].GetWeight()) {
-				target = candidate
+			load, isKnown := peerLoads[candidate]
+			preference := leadership.GetPreference(candidate)
+			isBetter := cmp.Or(targetPreference-preference, cmp.Compare(load.GetWeight(), peerLoads[target].GetWeight())) < 0
+			if isKnown && (target == 0 || isBetter) && ShouldTransfer(own, load, mean, leadership.RequestRate, preference) {
+				target, targetPreference = candidate, preference
 			}
 		}
-		load := peerLoads[target]
-		if target == 0 || !ShouldTransfer(own, load, mean, leadership.RequestRate) {
+		if target == 0 {
 			continue
 		}
+		load := peerLoads[target]
 		own.Add(-1, leadership.RequestRate)
 		load.Add(1, leadership.RequestRate)
 		peerLoads[target] = load

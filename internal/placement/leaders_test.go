@@ -3,6 +3,7 @@ package placement
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -10,6 +11,7 @@ import (
 
 // balanceLeaders lets each node plan in turn until none transfers, and returns the highest load over the mean.
 func balanceLeaders(t *testing.T, cluster *modelCluster) float64 {
+	cells := cluster.layout.IndexCells()
 	for range 200 {
 		loads := map[identity.NodeID]LeaderLoad{}
 		leaderships := map[identity.NodeID][]Leadership{}
@@ -24,6 +26,9 @@ func balanceLeaders(t *testing.T, cluster *modelCluster) float64 {
 			mean.Add(1/float64(len(cluster.nodes)), shard.RequestRate)
 			leaderships[shard.Leader] = append(leaderships[shard.Leader], Leadership{
 				ShardID: shard.Descriptor.GetShardID(), RequestRate: shard.RequestRate, Candidates: GetVoters(shard.Descriptor),
+				GetPreference: func(candidate identity.NodeID) int {
+					return cells.GetPreference(GetVoters(shard.Descriptor), shard.Leader, candidate)
+				},
 			})
 		}
 		transferCount, highest := 0, 0.0
@@ -57,8 +62,32 @@ func TestTransfersSpreadIdleShards(t *testing.T) {
 
 func TestOnlyShardIsNotTransferred(t *testing.T) {
 	source, mean := LeaderLoad{LeaderCount: 1, RequestRate: 1000}, LeaderLoad{LeaderCount: 0.2, RequestRate: 200}
-	require.False(t, ShouldTransfer(source, LeaderLoad{}, mean, 1000))
+	require.False(t, ShouldTransfer(source, LeaderLoad{}, mean, 1000, 0))
 	require.True(t, IsHotShard(1000, mean))
 	require.False(t, IsHotShard(125, mean))
 	require.False(t, IsHotShard(10, LeaderLoad{RequestRate: 2}), "a nearly idle cluster does not split")
+}
+
+// getCellLedShare returns the share of measure whose leader has its whole cell among the voters.
+func (cluster *modelCluster) getCellLedShare(measure func(Shard) float64) float64 {
+	cells := cluster.layout.IndexCells()
+	var sum, total float64
+	for _, shard := range cluster.shards {
+		total += measure(shard)
+		if cells[shard.Leader].countMissing(GetVoters(shard.Descriptor)) == 0 {
+			sum += measure(shard)
+		}
+	}
+	return sum / total
+}
+
+func TestMostRequestsCommitWithinACell(t *testing.T) {
+	for _, test := range []struct{ nodeCount, shardCount int }{{20, 375}, {20, 1500}, {120, 9000}} {
+		cluster := newLoadedCluster(t, test.nodeCount, test.shardCount)
+		imbalance := balanceLeaders(t, cluster)
+		t.Logf("%+v: imbalance %.2f, within a cell %.2f of requests and %.2f of shards", test, imbalance,
+			cluster.getCellLedShare(getRequestRate), cluster.getCellLedShare(getUnit))
+		assert.Less(t, imbalance, 1.2)
+		assert.Greater(t, cluster.getCellLedShare(getRequestRate), 0.85)
+	}
 }

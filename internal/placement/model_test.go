@@ -19,7 +19,7 @@ type modelCluster struct {
 	t        testing.TB
 	nodes    []Node
 	shards   []Shard
-	copysets []Copyset
+	layout   Layout
 	preSplit *PreSplit
 	// stepCount counts the replicas that were added.
 	stepCount         int
@@ -54,8 +54,8 @@ func (cluster *modelCluster) getTopology() *Topology {
 // runRound returns the plan, and whether anything changed.
 func (cluster *modelCluster) runRound() (Plan, bool) {
 	topology := cluster.getTopology()
-	plan := MakePlan(Input{Topology: topology, Shards: cluster.shards, Copysets: cluster.copysets, PreSplit: cluster.preSplit, CanBalance: true})
-	cluster.copysets = plan.Copysets
+	plan := MakePlan(Input{Topology: topology, Shards: cluster.shards, Layout: cluster.layout, PreSplit: cluster.preSplit, CanBalance: true})
+	cluster.layout = plan.Layout
 	for _, move := range plan.Moves {
 		cluster.shards[move.Descriptor.Id-1].Target = move.Target
 	}
@@ -131,7 +131,7 @@ func (cluster *modelCluster) runPreSplit(shardCount int) int {
 	for index := range keys {
 		keys[index] = fmt.Appendf(nil, "%06d", index+1)
 	}
-	cluster.preSplit = NewPreSplit(keys, cluster.copysets)
+	cluster.preSplit = NewPreSplit(keys)
 	roundCount := cluster.settle()
 	plan, _ := cluster.runRound()
 	require.Zero(cluster.t, plan.RemainingKeyCount+plan.MovingShardCount)

@@ -1,10 +1,6 @@
 package placement
 
 import (
-	"cmp"
-	"math"
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -21,8 +17,8 @@ type Input struct {
 	Topology *Topology
 	// Shards is in ID order.
 	Shards []Shard
-	// Copysets comes from the previous Plan. If it is nil, the first shard's voters are the first one.
-	Copysets []Copyset
+	// Layout comes from the previous Plan, or is empty.
+	Layout Layout
 	// PreSplit is the bulk split in progress, or nil.
 	PreSplit *PreSplit
 	// CanBalance permits moves that only improve balance or return a shard to a copyset.
@@ -43,7 +39,7 @@ type Split struct {
 
 // Plan is the planner's result.
 type Plan struct {
-	Copysets []Copyset
+	Layout Layout
 	// Moves is in the order of application.
 	Moves  []Move
 	Splits []Split
@@ -67,20 +63,20 @@ type plannedShard struct {
 	destination Copyset
 	// isBusy is true if the shard cannot start a move.
 	isBusy bool
-	// copysetIndex is the index of voters in Plan.Copysets, or -1.
+	// copysetIndex is the index of voters in planner.copysets, or -1.
 	copysetIndex int
 	load         loadVector
 }
 
 type planner struct {
 	*Topology
-	plan   Plan
-	shards []plannedShard
-	// copysetIndexes finds a copyset in plan.Copysets, and memberships the copysets of a node.
+	plan     Plan
+	shards   []plannedShard
+	copysets []Copyset
+	// copysetIndexes finds a copyset in copysets, and memberships the copysets of a node.
 	copysetIndexes map[copysetKey]int
 	memberships    map[identity.NodeID][]int
-	loads          map[identity.NodeID]*loadVector
-	isUnmeasured   map[identity.NodeID]bool
+	loads          map[identity.NodeID]*nodeLoad
 	meanLoad       loadVector
 	// meanShardLoad stands in for the load of an unmeasured shard. It is not normalized.
 	meanShardLoad loadVector
@@ -90,11 +86,10 @@ type planner struct {
 // MakePlan decides which moves start and end. In order of priority, it repairs shards, continues
 // the pre-split, returns shards to copysets, and balances the nodes.
 func MakePlan(input Input) Plan {
-	if input.Copysets == nil && len(input.Shards) > 0 {
-		input.Copysets = []Copyset{GetVoters(input.Shards[0].Descriptor)}
-	}
 	planner := newPlanner(input)
-	planner.repairShards()
+	if planner.repairShards() { // The repair needs the budget, and changes the loads.
+		input.CanBalance = false
+	}
 	if input.PreSplit != nil {
 		planner.continuePreSplit(input.PreSplit)
 		return planner.plan
@@ -119,16 +114,16 @@ func MakePlan(input Input) Plan {
 func newPlanner(input Input) *planner {
 	planner := &planner{
 		Topology:       input.Topology,
-		plan:           Plan{Copysets: updateCopysets(input.Topology, input.Copysets)},
+		plan:           Plan{Layout: updateLayout(input.Topology, input.Layout)},
 		shards:         make([]plannedShard, len(input.Shards)),
 		copysetIndexes: map[copysetKey]int{},
 		memberships:    map[identity.NodeID][]int{},
-		loads:          map[identity.NodeID]*loadVector{},
-		isUnmeasured:   map[identity.NodeID]bool{},
+		loads:          map[identity.NodeID]*nodeLoad{},
 		meanShardLoad:  computeMeanShardLoad(input.Shards),
 		moveCosts:      map[identity.NodeID]int{},
 	}
-	for index, copyset := range planner.plan.Copysets {
+	planner.copysets = planner.plan.Layout.listCopysets(input.Topology)
+	for index, copyset := range planner.copysets {
 		planner.copysetIndexes[copyset.getKey()] = index
 		for _, member := range copyset {
 			planner.memberships[member] = append(planner.memberships[member], index)
@@ -206,87 +201,4 @@ func (planner *planner) startMove(shard *plannedShard, target Copyset) {
 	planner.chargeMove(shard, target)
 	shard.destination, shard.isBusy = target, true
 	planner.plan.Moves = append(planner.plan.Moves, Move{Descriptor: shard.Descriptor, Target: target})
-}
-
-// repairShards moves the shards that have a leaving node, or too many voters in one zone.
-// Those with the fewest live voters go first, and the directory shard before its equals.
-func (planner *planner) repairShards() {
-	needsRepair := func(voters Copyset) bool {
-		return planner.hasLeavingNode(voters) || planner.ExceedsZoneLimit(voters)
-	}
-	hasDamagedCopyset := slices.ContainsFunc(planner.plan.Copysets, needsRepair)
-	var damaged []*plannedShard
-	for index := range planner.shards {
-		shard := &planner.shards[index]
-		if !shard.isBusy && (shard.copysetIndex < 0 || hasDamagedCopyset) && needsRepair(shard.voters) {
-			damaged = append(damaged, shard)
-		}
-	}
-	countLiveVoters := func(shard *plannedShard) (count int) {
-		for _, voter := range shard.voters {
-			if planner.GetNode(voter).IsLive {
-				count++
-			}
-		}
-		return count
-	}
-	slices.SortStableFunc(damaged, func(left, right *plannedShard) int {
-		return cmp.Compare(countLiveVoters(left), countLiveVoters(right))
-	})
-	for _, shard := range damaged {
-		planner.moveToNearestCopyset(shard)
-	}
-}
-
-// moveToNearestCopyset picks the copyset that needs the fewest new replicas, then the least
-// loaded one. If that one has no budget, the shard waits for it. If every copyset needs a node that cannot receive
-// the shard, a leaving voter is replaced outside the copysets.
-func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
-	var best Copyset
-	lowestCount, lowestLoad := math.MaxInt, math.Inf(1)
-	consider := func(copyset Copyset) {
-		count := copyset.countMissing(shard.voters)
-		if count == 0 && len(copyset) < len(shard.voters) { // No move removes a voter without a replacement.
-			return
-		}
-		if count > lowestCount || !planner.canMove(shard.voters, copyset) || !planner.HasSpace(shard.voters, copyset, shard.Bytes) {
-			return
-		}
-		if load := planner.sumLoads(copyset).dot(shard.load); count < lowestCount || load < lowestLoad {
-			best, lowestCount, lowestLoad = copyset, count, load
-		}
-	}
-	if planner.usesCopysets(shard.voters) {
-		for _, voter := range shard.voters {
-			for _, index := range planner.memberships[voter] {
-				consider(planner.plan.Copysets[index])
-			}
-		}
-		if best == nil {
-			for _, copyset := range planner.plan.Copysets {
-				consider(copyset)
-			}
-		}
-	}
-	if best == nil && len(shard.voters) > 1 {
-		planner.visitReplacements(shard.voters, consider)
-	}
-	if best != nil && lowestCount > 0 && planner.canStartMove(shard, best) {
-		planner.startMove(shard, best)
-	}
-}
-
-// visitReplacements visits each set that has another node in place of a leaving voter, within that node's zone limit.
-func (planner *planner) visitReplacements(voters Copyset, visit func(Copyset)) {
-	for _, voter := range voters {
-		if !planner.GetNode(voter).IsLeaving {
-			continue
-		}
-		remaining := voters.Replace(voter, 0)
-		for _, node := range planner.nodes {
-			if !voters.Contains(node.ID) && planner.countInZone(remaining, node.Zone) < planner.zoneLimit {
-				visit(remaining.Replace(0, node.ID))
-			}
-		}
-	}
 }

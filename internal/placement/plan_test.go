@@ -22,7 +22,7 @@ func newLoadedCluster(t testing.TB, nodeCount, shardCount int) *modelCluster {
 }
 
 func TestPreSplitSpreadsShardsWithFewMoves(t *testing.T) {
-	for _, test := range []struct{ nodeCount, maxStepCount int }{{5, 0}, {120, 2000}, {1000, 4100}} {
+	for _, test := range []struct{ nodeCount, maxStepCount int }{{5, 0}, {120, 2400}, {1000, 5000}} {
 		t.Run(fmt.Sprint(test.nodeCount), func(t *testing.T) {
 			cluster := newModelCluster(t, test.nodeCount, 3)
 			roundCount := cluster.runPreSplit(9000)
@@ -76,7 +76,7 @@ func TestRepairWaitsForDelayAndReplacesOnlyLostReplicas(t *testing.T) {
 	require.Zero(t, cluster.stepCount)
 
 	cluster.nodes[6].IsLeaving = true
-	plan := MakePlan(Input{Topology: cluster.getTopology(), Shards: cluster.shards, Copysets: cluster.copysets})
+	plan := MakePlan(Input{Topology: cluster.getTopology(), Shards: cluster.shards, Layout: cluster.layout})
 	receivedCounts := map[identity.NodeID]int{}
 	for _, move := range plan.Moves {
 		step, _ := cluster.getTopology().GetNextStep(move.Descriptor, 0, move.Target)
@@ -152,7 +152,6 @@ func TestShardsOfDifferentSizesKeepThemThroughRepairs(t *testing.T) {
 	cluster := newModelCluster(t, 4, 3)
 	cluster.runPreSplit(30)
 	cluster.addNodes(4, 3)
-	cluster.copysets = []Copyset{{1, 2, 3, 4, 5}}
 	for index, shard := range cluster.shards {
 		shard.Descriptor.Replicas = shard.Descriptor.Replicas[:1+index%4]
 	}
@@ -203,7 +202,7 @@ func TestPinnedShardStaysOffCopysets(t *testing.T) {
 	voters := GetVoters(shard.Descriptor)
 	for _, node := range cluster.nodes {
 		target := voters.Replace(voters[0], node.ID)
-		isListed := slices.ContainsFunc(cluster.copysets, func(copyset Copyset) bool { return slices.Equal(copyset, target) })
+		isListed := slices.ContainsFunc(cluster.layout.listCopysets(cluster.getTopology()), func(copyset Copyset) bool { return slices.Equal(copyset, target) })
 		if node.Zone == cluster.nodes[voters[0]-1].Zone && !voters.Contains(node.ID) && !isListed {
 			shard.Target, shard.IsPinned = target, true
 		}
@@ -213,7 +212,7 @@ func TestPinnedShardStaysOffCopysets(t *testing.T) {
 	require.Equal(t, expected, GetVoters(shard.Descriptor))
 	shard.IsPinned = false
 	cluster.settle()
-	require.Contains(t, cluster.copysets, GetVoters(shard.Descriptor))
+	require.Contains(t, cluster.layout.listCopysets(cluster.getTopology()), GetVoters(shard.Descriptor))
 }
 
 func TestConvergesAfterRandomTopologyChanges(t *testing.T) {
@@ -233,7 +232,7 @@ func TestConvergesAfterRandomTopologyChanges(t *testing.T) {
 		}
 		cluster.settle()
 		cluster.requirePlaced(cluster.getTopology().zoneLimit)
-		require.ElementsMatch(check, cluster.copysets, updateCopysets(cluster.getTopology(), cluster.copysets))
+		require.True(check, cluster.layout.Equal(updateLayout(cluster.getTopology(), cluster.layout)))
 	})
 }
 

@@ -3,13 +3,11 @@ package placement
 import (
 	"bytes"
 	"slices"
-
-	"github.com/wilvane/tidemark/internal/identity"
 )
 
 const (
 	// preferredGroupCount trades moves against the number of adjacent shards on the same nodes.
-	preferredGroupCount = 400
+	preferredGroupCount = 480
 	// maxGroupFanout and maxSplitKeyCount bound one split above and within a group.
 	maxGroupFanout   = moveBudget
 	maxSplitKeyCount = 128
@@ -17,29 +15,23 @@ const (
 	maxPreSplitMoveBytes = 64 << 20
 )
 
-// PreSplit is an immutable assignment of new shards to copysets.
+// PreSplit is an assignment of new shards to copysets. Its first plan makes it, and only one plan may use it at a time.
 //
 // n keys bound n+1 intervals. Consecutive intervals form a group, and each group has a copyset. A
 // shard moves to the copyset of its first interval and splits there, at group boundaries while it
 // spans several groups. So each group moves once, however many shards it becomes.
 type PreSplit struct {
-	keys       [][]byte
-	copysets   []Copyset
-	groupCount int
+	keys [][]byte
+	// copysets has one element for each group.
+	copysets []Copyset
 }
 
-// NewPreSplit spreads the shards that begin at keys, which are sorted and distinct, over
-// copysets. Equal arguments give an equal assignment, so another planner can continue it.
-func NewPreSplit(keys [][]byte, copysets []Copyset) *PreSplit {
-	preSplit := &PreSplit{keys: keys, copysets: copysets, groupCount: 1}
-	if len(copysets) > 1 {
-		preSplit.groupCount = min(len(keys)+1, len(copysets)*max(1, preferredGroupCount/len(copysets)))
-	}
-	return preSplit
-}
+// NewPreSplit spreads the shards that begin at keys, which are sorted and distinct. An equal layout gives
+// an equal assignment, so another planner can continue it.
+func NewPreSplit(keys [][]byte) *PreSplit { return &PreSplit{keys: keys} }
 
 func (preSplit *PreSplit) getGroup(interval int) int {
-	return interval * preSplit.groupCount / (len(preSplit.keys) + 1)
+	return interval * len(preSplit.copysets) / (len(preSplit.keys) + 1)
 }
 
 func (preSplit *PreSplit) isWholeGroup(interval int) bool {
@@ -67,11 +59,17 @@ func (preSplit *PreSplit) selectKeys(first, last int) [][]byte {
 }
 
 func (planner *planner) continuePreSplit(preSplit *PreSplit) {
+	if preSplit.copysets == nil {
+		preSplit.copysets = planner.copysets
+		if nodeCount := planner.memberCount; len(planner.copysets) > 1 {
+			preSplit.copysets = planner.assignGroups(min(len(preSplit.keys)+1, nodeCount*max(1, preferredGroupCount/nodeCount)))
+		}
+	}
 	planner.plan.RemainingKeyCount = len(preSplit.keys)
 	for index := range planner.shards {
 		shard := &planner.shards[index]
 		descriptor := shard.Descriptor
-		if descriptor.GetShardID() == identity.DirectoryShardID {
+		if descriptor.GetShardID().IsSystem() {
 			continue
 		}
 		first, startsAtKey := slices.BinarySearchFunc(preSplit.keys, descriptor.Start, bytes.Compare)
@@ -110,7 +108,7 @@ func (planner *planner) getPreSplitTarget(preSplit *PreSplit, shard *plannedShar
 	}
 	for offset := range preSplit.copysets {
 		target := preSplit.copysets[(preSplit.getGroup(interval)+offset)%len(preSplit.copysets)]
-		if planner.canMove(shard.voters, target) && !planner.hasLeavingNode(target) {
+		if planner.canMove(shard.voters, target) && !planner.hasSheddingNode(target) {
 			return target
 		}
 	}

@@ -193,7 +193,13 @@ func TestNewNodeWithAWrongClockDoesNotAdvanceItsFirstShard(t *testing.T) {
 		removed := scenario.startMove()
 		scenario.runUntil(func() bool { return scenario.findShard(firstShard).descriptor.FindReplica(removed.id) == nil }, time.Second)
 		scenario.runFor(10 * time.Millisecond)
-		leader.process.Post(func() { require.Nil(scenario.t, leader.node.Store.TransferLeader(firstShard, sixth.id)) })
+		isTransferring := false
+		scenario.runUntil(func() bool { // The leader refuses until it knows that the new voter is up to date.
+			leader.process.Post(func() {
+				isTransferring = isTransferring || leader.node.Store.TransferLeader(firstShard, sixth.id) == nil
+			})
+			return isTransferring
+		}, 100*time.Millisecond)
 		scenario.runFor(50 * time.Millisecond)
 		require.True(scenario.t, scenario.findShard(firstShard).infos[sixth.id].IsLeader)
 		scenario.client.runWrite(scenario.makePut(1), cutoffFromClient, func(*pb.Error) {})

@@ -227,25 +227,32 @@ func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, re
 func (balancer *Balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
 	own, mean := balancer.getOfferedLoad(), balancer.getMeanLoad()
 	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
-	isUrgent := false
+	isUneven, isUrgent := false, false
 	for _, peer := range balancer.peerLoads {
 		node, load := identity.NodeID(peer.NodeId), convertPeerLoad(peer)
-		if balancer.options.Liveness.IsStable(node) && placement.ShouldTransfer(own, load, mean, 0) {
-			peerLoads[node], isUrgent = load, isUrgent || placement.IsUrgentTransfer(own, load, mean)
+		if !balancer.options.Liveness.IsStable(node) {
+			continue
+		}
+		peerLoads[node] = load
+		if placement.ShouldTransfer(own, load, mean, 0, 0) {
+			isUneven, isUrgent = true, isUrgent || placement.IsUrgentTransfer(own, load, mean)
 		}
 	}
-	if balancer.unevenRuns++; len(peerLoads) == 0 {
+	balancer.unevenRuns++
+	if !isUneven {
 		balancer.unevenRuns = 0
 	}
-	if !isUrgent && balancer.unevenRuns < unevenRunCount {
-		return nil
-	}
+	balancesLoad, cells := isUrgent || balancer.unevenRuns >= unevenRunCount, balancer.options.GetLayout().IndexCells()
 	var leaderships []placement.Leadership
 	for _, replica := range shards {
-		if shardID := replica.Descriptor.GetShardID(); !balancer.splitting[shardID] {
+		shardID, voters := replica.Descriptor.GetShardID(), placement.GetVoters(replica.Descriptor)
+		getPreference := func(node identity.NodeID) int { return cells.GetPreference(voters, balancer.options.NodeID, node) }
+		candidates := slices.DeleteFunc(slices.Clone(voters), func(node identity.NodeID) bool {
+			return !balancesLoad && getPreference(node) <= 0 || balancer.hasFewerLinks(node, replica.Descriptor)
+		})
+		if len(candidates) > 0 && !balancer.splitting[shardID] {
 			leaderships = append(leaderships, placement.Leadership{
-				ShardID: shardID, RequestRate: balancer.meter.GetRequestRate(shardID),
-				Candidates: slices.DeleteFunc(placement.GetVoters(replica.Descriptor), func(node identity.NodeID) bool { return balancer.hasFewerLinks(node, replica.Descriptor) }),
+				ShardID: shardID, RequestRate: balancer.meter.GetRequestRate(shardID), Candidates: candidates, GetPreference: getPreference,
 			})
 		}
 	}
@@ -263,7 +270,9 @@ func (balancer *Balancer) offerTransfers(transfers []placement.Transfer) {
 		return
 	}
 	target, load := transfers[0].Target, balancer.getOfferedLoad()
-	offer := &directorypb.LeadershipOffer{Source: &directorypb.PeerLoad{LeaderCount: uint32(load.LeaderCount), RequestRate: float32(load.RequestRate)}}
+	offer := &directorypb.LeadershipOffer{Source: &directorypb.PeerLoad{
+		NodeId: uint32(balancer.options.NodeID), LeaderCount: uint32(load.LeaderCount), RequestRate: float32(load.RequestRate),
+	}}
 	var remaining []placement.Transfer
 	for _, transfer := range transfers {
 		if transfer.Target == target {
@@ -300,14 +309,20 @@ func (balancer *Balancer) acceptOffer(offer *directorypb.LeadershipOffer) (accep
 	if !options.Liveness.CanLead(options.NodeID) || balancer.options.IsDedicatedLeader() {
 		return nil
 	}
-	isVerified := map[uint64]bool{}
+	verified := map[uint64]*pb.ShardDescriptor{}
 	for _, replica := range options.Store.ListReplicas() {
-		isVerified[replica.Descriptor.GetId()] = replica.IsVerified
+		if replica.IsVerified {
+			verified[replica.Descriptor.GetId()] = replica.Descriptor
+		}
 	}
-	source := convertPeerLoad(offer.Source)
+	source, cells := convertPeerLoad(offer.Source), options.GetLayout().IndexCells()
 	for _, usage := range offer.Shards {
-		rate := float64(usage.RequestRate)
-		if isVerified[usage.ShardId] && placement.ShouldTransfer(source, balancer.meter.load, balancer.getMeanLoad(), rate) {
+		rate, descriptor := float64(usage.RequestRate), verified[usage.ShardId]
+		if descriptor == nil {
+			continue
+		}
+		preference := cells.GetPreference(placement.GetVoters(descriptor), identity.NodeID(offer.Source.GetNodeId()), options.NodeID)
+		if placement.ShouldTransfer(source, balancer.meter.load, balancer.getMeanLoad(), rate, preference) {
 			source.Add(-1, rate)
 			balancer.meter.expectLeadership(identity.ShardID(usage.ShardId), rate)
 			acceptedIDs = append(acceptedIDs, usage.ShardId)

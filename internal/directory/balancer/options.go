@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/requestsample"
 )
@@ -45,6 +46,7 @@ type Options struct {
 	CallAgent func(node identity.NodeID, request *directorypb.AgentRequest, timeout time.Duration, done func(*directorypb.AgentResponse))
 	// IsDedicatedLeader reports whether the node should lead no data shard.
 	IsDedicatedLeader func() bool
+	GetLayout         func() placement.Layout
 }
 
 // Stats counts the completed splits and the started leadership transfers.

@@ -17,7 +17,7 @@ const (
 	kindNode
 	kindShard
 	kindSetting
-	kindCopysets
+	kindLayout
 	kindFences
 )
 
@@ -37,8 +37,8 @@ func GetKey(record *directorypb.Record) Key {
 		return Key{kind: kindShard, id: record.Shard.Id}
 	case record.Setting != nil:
 		return Key{kind: kindSetting, name: record.Setting.Name}
-	case record.Copysets != nil:
-		return Key{kind: kindCopysets}
+	case record.Layout != nil:
+		return Key{kind: kindLayout}
 	case record.Fences != nil:
 		return Key{kind: kindFences}
 	default:
@@ -55,7 +55,7 @@ func (key Key) GetRowKey() []byte {
 		return strconv.AppendUint([]byte(RowPrefix+"shard/"), key.id, 10)
 	case kindSetting:
 		return []byte(RowPrefix + "setting/" + key.name)
-	case kindCopysets:
+	case kindLayout:
 		return []byte(RowPrefix + "copysets")
 	case kindFences:
 		return []byte(RowPrefix + "fences")
@@ -78,8 +78,8 @@ func GetSettingKey(name string) Key { return Key{kind: kindSetting, name: name} 
 // GetClusterKey returns the key of the cluster record.
 func GetClusterKey() Key { return Key{kind: kindCluster} }
 
-// GetCopysetsKey returns the key of the list of copysets.
-func GetCopysetsKey() Key { return Key{kind: kindCopysets} }
+// GetLayoutKey returns the key of the layout of cells.
+func GetLayoutKey() Key { return Key{kind: kindLayout} }
 
 // GetFencesKey returns the key of the log of fencing tokens.
 func GetFencesKey() Key { return Key{kind: kindFences} }

@@ -754,9 +754,8 @@ type Record struct {
 	Shard   *tidemarkpb.ShardDescriptor `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Setting *Setting                    `protobuf:"bytes,4,opt,name=setting,proto3" json:"setting,omitempty"`
 	Cluster *ClusterRecord              `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Layout  *Layout                     `protobuf:"bytes,6,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Only the service needs it, so the change feed omits it.
-	Copysets *CopysetList `protobuf:"bytes,6,opt,name=copysets,proto3" json:"copysets,omitempty"`
-	// The change feed omits it too.
 	Fences        *FenceLog `protobuf:"bytes,40,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -827,9 +826,9 @@ func (x *Record) GetCluster() *ClusterRecord {
 	return nil
 }
 
-func (x *Record) GetCopysets() *CopysetList {
+func (x *Record) GetLayout() *Layout {
 	if x != nil {
-		return x.Copysets
+		return x.Layout
 	}
 	return nil
 }
@@ -983,27 +982,29 @@ func (x *Change) GetIsBarrier() bool {
 	return false
 }
 
-type CopysetList struct {
+// Layout is a placement.Layout.
+type Layout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Copysets      []*Copyset             `protobuf:"bytes,1,rep,name=copysets,proto3" json:"copysets,omitempty"`
+	Cells         []*Cell                `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	Links         []*CellLink            `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CopysetList) Reset() {
-	*x = CopysetList{}
+func (x *Layout) Reset() {
+	*x = Layout{}
 	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopysetList) String() string {
+func (x *Layout) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopysetList) ProtoMessage() {}
+func (*Layout) ProtoMessage() {}
 
-func (x *CopysetList) ProtoReflect() protoreflect.Message {
+func (x *Layout) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1015,40 +1016,108 @@ func (x *CopysetList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopysetList.ProtoReflect.Descriptor instead.
-func (*CopysetList) Descriptor() ([]byte, []int) {
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
 	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *CopysetList) GetCopysets() []*Copyset {
+func (x *Layout) GetCells() []*Cell {
 	if x != nil {
-		return x.Copysets
+		return x.Cells
 	}
 	return nil
 }
 
-type Copyset struct {
+func (x *Layout) GetLinks() []*CellLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+type CellLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes in Layout.cells.
+	First         uint32   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Second        uint32   `protobuf:"varint,2,opt,name=second,proto3" json:"second,omitempty"`
+	GuestNodeIds  []uint32 `protobuf:"varint,3,rep,packed,name=guest_node_ids,json=guestNodeIds,proto3" json:"guest_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLink) Reset() {
+	*x = CellLink{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLink) ProtoMessage() {}
+
+func (x *CellLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLink.ProtoReflect.Descriptor instead.
+func (*CellLink) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CellLink) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *CellLink) GetSecond() uint32 {
+	if x != nil {
+		return x.Second
+	}
+	return 0
+}
+
+func (x *CellLink) GetGuestNodeIds() []uint32 {
+	if x != nil {
+		return x.GuestNodeIds
+	}
+	return nil
+}
+
+type Cell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Copyset) Reset() {
-	*x = Copyset{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Copyset) String() string {
+func (x *Cell) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Copyset) ProtoMessage() {}
+func (*Cell) ProtoMessage() {}
 
-func (x *Copyset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,12 +1128,12 @@ func (x *Copyset) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
-func (*Copyset) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Copyset) GetNodeIds() []uint32 {
+func (x *Cell) GetNodeIds() []uint32 {
 	if x != nil {
 		return x.NodeIds
 	}
@@ -1085,7 +1154,7 @@ type CacheFile struct {
 
 func (x *CacheFile) Reset() {
 	*x = CacheFile{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1166,7 @@ func (x *CacheFile) String() string {
 func (*CacheFile) ProtoMessage() {}
 
 func (x *CacheFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1179,7 @@ func (x *CacheFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheFile.ProtoReflect.Descriptor instead.
 func (*CacheFile) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CacheFile) GetSequence() uint64 {
@@ -1149,7 +1218,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1230,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1243,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seed) GetRoute() *tidemarkpb.Route {
@@ -1217,7 +1286,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1298,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1311,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Registration) GetClusterId() uint64 {
@@ -1297,7 +1366,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1378,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1391,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeSummary) GetNodeId() uint32 {
@@ -1440,7 +1509,7 @@ type VerifiedReplica struct {
 
 func (x *VerifiedReplica) Reset() {
 	*x = VerifiedReplica{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1521,7 @@ func (x *VerifiedReplica) String() string {
 func (*VerifiedReplica) ProtoMessage() {}
 
 func (x *VerifiedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1534,7 @@ func (x *VerifiedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedReplica.ProtoReflect.Descriptor instead.
 func (*VerifiedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifiedReplica) GetShardId() uint64 {
@@ -1494,7 +1563,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1575,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1588,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -1554,7 +1623,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1635,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1648,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -1619,7 +1688,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1700,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1713,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1703,7 +1772,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1784,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1797,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1843,7 +1912,7 @@ type ErasureEvidence struct {
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1924,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1937,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -1907,7 +1976,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1988,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2001,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -1974,7 +2043,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2055,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2068,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -2036,7 +2105,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2117,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2130,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -2117,7 +2186,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2198,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2211,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -2233,7 +2302,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2314,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2327,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2308,7 +2377,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2389,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2402,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2484,7 +2553,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2565,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2578,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2639,7 +2708,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2720,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2733,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2734,7 +2803,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2815,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2828,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2797,7 +2866,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2878,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2891,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2892,7 +2961,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2973,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2986,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -3006,14 +3075,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12%\n" +
 	"\x0erecovery_count\x18- \x01(\rR\rrecoveryCount\x126\n" +
 	"\x17finished_recovery_count\x18. \x01(\rR\x15finishedRecoveryCount\x125\n" +
-	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeIdJ\x04\b(\x10)J\x04\bG\x10H\"\x82\x03\n" +
+	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeIdJ\x04\b(\x10)J\x04\bG\x10H\"\xf9\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x128\n" +
 	"\asetting\x18\x04 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12>\n" +
-	"\acluster\x18\x05 \x01(\v2$.tidemark.directory.v1.ClusterRecordR\acluster\x12>\n" +
-	"\bcopysets\x18\x06 \x01(\v2\".tidemark.directory.v1.CopysetListR\bcopysets\x127\n" +
+	"\acluster\x18\x05 \x01(\v2$.tidemark.directory.v1.ClusterRecordR\acluster\x125\n" +
+	"\x06layout\x18\x06 \x01(\v2\x1d.tidemark.directory.v1.LayoutR\x06layout\x127\n" +
 	"\x06fences\x18( \x01(\v2\x1f.tidemark.directory.v1.FenceLogR\x06fences\"\x93\x01\n" +
 	"\bFenceLog\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\x12#\n" +
@@ -3025,10 +3094,15 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12%\n" +
 	"\x0ebarrier_object\x18\x03 \x01(\tR\rbarrierObject\x12\x1d\n" +
 	"\n" +
-	"is_barrier\x18\x04 \x01(\bR\tisBarrier\"I\n" +
-	"\vCopysetList\x12:\n" +
-	"\bcopysets\x18\x01 \x03(\v2\x1e.tidemark.directory.v1.CopysetR\bcopysets\"$\n" +
-	"\aCopyset\x12\x19\n" +
+	"is_barrier\x18\x04 \x01(\bR\tisBarrier\"x\n" +
+	"\x06Layout\x121\n" +
+	"\x05cells\x18\x02 \x03(\v2\x1b.tidemark.directory.v1.CellR\x05cells\x125\n" +
+	"\x05links\x18\x03 \x03(\v2\x1f.tidemark.directory.v1.CellLinkR\x05linksJ\x04\b\x01\x10\x02\"^\n" +
+	"\bCellLink\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
+	"\x06second\x18\x02 \x01(\rR\x06second\x12$\n" +
+	"\x0eguest_node_ids\x18\x03 \x03(\rR\fguestNodeIds\"!\n" +
+	"\x04Cell\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x7f\n" +
 	"\tCacheFile\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
@@ -3229,7 +3303,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -3244,113 +3318,115 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Record)(nil),                         // 10: tidemark.directory.v1.Record
 	(*FenceLog)(nil),                       // 11: tidemark.directory.v1.FenceLog
 	(*Change)(nil),                         // 12: tidemark.directory.v1.Change
-	(*CopysetList)(nil),                    // 13: tidemark.directory.v1.CopysetList
-	(*Copyset)(nil),                        // 14: tidemark.directory.v1.Copyset
-	(*CacheFile)(nil),                      // 15: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                           // 16: tidemark.directory.v1.Seed
-	(*Registration)(nil),                   // 17: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                    // 18: tidemark.directory.v1.NodeSummary
-	(*VerifiedReplica)(nil),                // 19: tidemark.directory.v1.VerifiedReplica
-	(*ShardUsage)(nil),                     // 20: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 21: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 22: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 23: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 24: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 25: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 26: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 27: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 28: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 29: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 30: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 31: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 32: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 33: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 34: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 35: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 36: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 37: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 38: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 39: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 40: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 41: tidemark.v1.NodeAddress
-	(*recoverypb.Plan)(nil),                // 42: tidemark.recovery.v1.Plan
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 43: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 44: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 45: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 46: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 47: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 48: tidemark.v1.DrainNodeRequest
+	(*Layout)(nil),                         // 13: tidemark.directory.v1.Layout
+	(*CellLink)(nil),                       // 14: tidemark.directory.v1.CellLink
+	(*Cell)(nil),                           // 15: tidemark.directory.v1.Cell
+	(*CacheFile)(nil),                      // 16: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 17: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 18: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 19: tidemark.directory.v1.NodeSummary
+	(*VerifiedReplica)(nil),                // 20: tidemark.directory.v1.VerifiedReplica
+	(*ShardUsage)(nil),                     // 21: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 22: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 23: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 24: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 25: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 26: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 27: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 28: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 29: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 30: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 31: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 32: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 33: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 34: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 35: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 36: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 37: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 38: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 39: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 40: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 41: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 42: tidemark.v1.NodeAddress
+	(*recoverypb.Plan)(nil),                // 43: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 44: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 45: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 46: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 47: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 48: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 49: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	36, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	37, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
 	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	37, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	38, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
 	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	38, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	39, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	13, // 13: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
+	13, // 13: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
 	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	39, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
-	14, // 16: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
-	10, // 17: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	40, // 18: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	41, // 19: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	42, // 20: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
-	16, // 21: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	19, // 22: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
-	6,  // 23: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	18, // 24: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	38, // 25: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	21, // 26: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	20, // 27: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	22, // 28: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	6,  // 29: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	5,  // 30: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	6,  // 31: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	25, // 32: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	4,  // 33: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	6,  // 34: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	6,  // 35: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	21, // 36: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	27, // 37: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	26, // 38: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	8,  // 39: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	23, // 40: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 41: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	29, // 42: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	43, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	44, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	45, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	12, // 46: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	46, // 47: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	16, // 48: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	28, // 49: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	47, // 50: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	18, // 51: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	20, // 52: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 53: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 54: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	24, // 55: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	39, // 56: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	26, // 57: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	20, // 58: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	32, // 59: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	33, // 60: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	48, // 61: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	46, // 62: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	18, // 63: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	40, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	15, // 16: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
+	14, // 17: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
+	10, // 18: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	41, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	42, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	43, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	17, // 22: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	20, // 23: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
+	6,  // 24: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	19, // 25: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	39, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	22, // 27: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	21, // 28: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	23, // 29: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	6,  // 30: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 31: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	6,  // 32: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	26, // 33: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 34: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	6,  // 35: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 36: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	22, // 37: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	28, // 38: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	27, // 39: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	8,  // 40: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	24, // 41: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 42: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	30, // 43: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	44, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	45, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	46, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	12, // 47: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	47, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	17, // 49: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	29, // 50: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	48, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	19, // 52: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	21, // 53: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 54: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 55: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	25, // 56: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	40, // 57: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	27, // 58: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	21, // 59: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	33, // 60: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	34, // 61: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	49, // 62: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	47, // 63: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 64: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3364,7 +3440,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,9 +33,9 @@ type sentOrder struct {
 }
 
 type preSplitJob struct {
-	keys [][]byte
-	// assignment and progress are nil before the first plan.
-	assignment  *placement.PreSplit
+	keys       [][]byte
+	assignment *placement.PreSplit
+	// progress is nil before the first plan.
 	progress    *pb.PreSplitResponse
 	requestTime time.Duration
 	// sequence is the last record that the latest plan saw.
@@ -47,16 +47,18 @@ func (job *preSplitJob) isRunning() bool {
 }
 
 // mover runs the planner on the executor, and orders shard leaders to carry out its moves, one
-// replica at a time. It stores only the copysets: the next service plans from those and the descriptors.
+// replica at a time. It stores only the layout: the next service plans from that and the descriptors.
 type mover struct {
 	*Service
-	copysets []placement.Copyset
+	layout   placement.Layout
 	topology *placement.Topology
 	moves    map[identity.ShardID]placement.Copyset
 	orders   map[identity.ShardID]sentOrder
 	// pins holds the expiry of each operator's placement.
 	pins     map[identity.ShardID]time.Duration
 	preSplit *preSplitJob
+	// fullTimes holds since when each node has reported a full disk.
+	fullTimes map[identity.NodeID]time.Duration
 
 	isPlanning   bool
 	nextPlanTime time.Duration
@@ -69,6 +71,7 @@ func newMover(service *Service) *mover {
 	return &mover{
 		Service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
 		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(), history: placement.NewHistory(),
+		fullTimes: map[identity.NodeID]time.Duration{},
 	}
 }
 
@@ -89,20 +92,26 @@ func (mover *mover) runTick() {
 
 func (mover *mover) makeTopology() *placement.Topology {
 	now := mover.options.Loop.GetMonotonicTime()
-	isMember := map[identity.NodeID]bool{}
-	for _, node := range slices.Concat(mover.copysets...) {
-		isMember[node] = true
-	}
+	cells := mover.layout.IndexCells()
 	nodes := make([]placement.Node, len(mover.catalog.GetNodeIDs()))
 	for index, id := range mover.catalog.GetNodeIDs() {
 		record, summary := mover.catalog.GetNode(id), mover.getSummary(id)
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
-			IsLeaving: !catalog.IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
-			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
+			IsLeaving:  !catalog.IsActive(record) || mover.needsReplacement(id, len(cells) > 0 && cells[id] == nil),
+			IsFull:     mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() || summary.GetIsDiskFull(),
+			IsDegraded: summary.GetIsDegraded(), SpareBytes: summary.GetDiskSpareBytes(),
 		}
-		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
-			nodes[index].IsFull = true
+		switch fullTime, wasFull := mover.fullTimes[id]; {
+		case !summary.GetIsDiskFull():
+			delete(mover.fullTimes, id)
+		case wasFull:
+			nodes[index].IsOutOfSpace = now-fullTime > mover.options.RepairDelay
+		default:
+			mover.fullTimes[id] = now
+		}
+		if summary.GetDiskTotalBytes() > 0 {
+			nodes[index].CapacityBytes = summary.Bytes + summary.DiskSpareBytes
 		}
 	}
 	return placement.NewTopology(nodes, mover.getReplicationFactor())
@@ -125,7 +134,7 @@ func (mover *mover) startPlan(now time.Duration) {
 	mover.topology = mover.makeTopology()
 	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
 	input := placement.Input{
-		Topology: mover.topology, Copysets: mover.copysets, Shards: make([]placement.Shard, len(mover.catalog.GetShardIDs())),
+		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, len(mover.catalog.GetShardIDs())),
 		CanBalance: !mover.options.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
 	for index, shardID := range mover.catalog.GetShardIDs() {
@@ -144,10 +153,7 @@ func (mover *mover) startPlan(now time.Duration) {
 	mover.options.Executor.Submit(env.TaskBackground, func() {
 		plan := placement.MakePlan(input)
 		mover.options.Loop.Post(func() {
-			if job != nil && job.assignment == nil {
-				// These copysets include every node that joined before the request.
-				job.assignment = placement.NewPreSplit(job.keys, plan.Copysets)
-			} else if input.PreSplit != nil {
+			if input.PreSplit != nil {
 				job.progress = &pb.PreSplitResponse{RemainingKeyCount: uint32(plan.RemainingKeyCount), MovingShardCount: uint32(plan.MovingShardCount)}
 			}
 			mover.applyPlan(plan)
@@ -161,7 +167,7 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 	}
 	now := mover.options.Loop.GetMonotonicTime()
 	mover.isPlanning, mover.nextPlanTime = false, now+idlePlanInterval
-	mover.storeCopysets(plan.Copysets)
+	mover.storeLayout(plan.Layout)
 	mover.history.RecordPlan(plan, len(mover.catalog.GetNodeIDs()), now)
 	if !plan.NeedsBalancing {
 		mover.balancedTime = now
@@ -269,7 +275,7 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 		if job.isRunning() {
 			return &directorypb.ServiceResponse{Error: newUnavailableError("a pre-split at %d other keys is in progress", len(job.keys))}
 		}
-		job = &preSplitJob{keys: keys}
+		job = &preSplitJob{keys: keys, assignment: placement.NewPreSplit(keys)}
 		mover.preSplit = job
 	}
 	job.requestTime = mover.options.Loop.GetMonotonicTime()
@@ -282,34 +288,20 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 	return &directorypb.ServiceResponse{PreSplit: &pb.PreSplitResponse{LaggingNodeCount: mover.countLaggingNodes(job.sequence)}}
 }
 
-// loadCopysets continues with the copysets of the previous service.
-func (mover *mover) loadCopysets() {
-	record := mover.catalog.Get(catalog.GetCopysetsKey())
-	for _, stored := range record.GetCopysets().GetCopysets() {
-		var copyset placement.Copyset
-		for _, node := range stored.NodeIds {
-			copyset = append(copyset, identity.NodeID(node))
-		}
-		mover.copysets = append(mover.copysets, copyset)
-	}
-	// A sequence is about the time of its write. Which of the copysets changed then is unknown.
-	age := max(0, time.Duration(int64(mover.options.Clock.GetPhysicalTime())-int64(record.GetSequence())))
-	mover.history.RecordCopysets(nil, mover.copysets, mover.options.Loop.GetMonotonicTime()-age)
+// loadLayout continues with the layout of the previous service.
+func (mover *mover) loadLayout() {
+	mover.layout = mover.catalog.GetLayout()
+	// A sequence is about the time of its write. Which of the links changed then is unknown.
+	sequence := mover.catalog.Get(catalog.GetLayoutKey()).GetSequence()
+	age := max(0, time.Duration(int64(mover.options.Clock.GetPhysicalTime())-int64(sequence)))
+	mover.history.RecordLayout(placement.Layout{}, mover.layout, mover.options.Loop.GetMonotonicTime()-age)
 }
 
-func (mover *mover) storeCopysets(copysets []placement.Copyset) {
-	if slices.EqualFunc(copysets, mover.copysets, slices.Equal) {
+func (mover *mover) storeLayout(layout placement.Layout) {
+	if layout.Equal(mover.layout) {
 		return
 	}
-	mover.history.RecordCopysets(mover.copysets, copysets, mover.options.Loop.GetMonotonicTime())
-	mover.copysets = copysets
-	list := &directorypb.CopysetList{}
-	for _, copyset := range copysets {
-		stored := &directorypb.Copyset{}
-		for _, node := range copyset {
-			stored.NodeIds = append(stored.NodeIds, uint32(node))
-		}
-		list.Copysets = append(list.Copysets, stored)
-	}
-	mover.update(func(transaction *transaction) { transaction.put(&directorypb.Record{Copysets: list}) })
+	mover.history.RecordLayout(mover.layout, layout, mover.options.Loop.GetMonotonicTime())
+	mover.layout = layout
+	mover.update(func(transaction *transaction) { transaction.put(catalog.MakeLayoutRecord(layout)) })
 }

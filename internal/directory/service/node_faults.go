@@ -14,7 +14,8 @@ const recoveryDivisor = 2
 
 // faultPeriod is a node's latest series of reports in which it was degraded or newly restarted.
 type faultPeriod struct {
-	// firstTime and lastTime are those of the reports, and endTime is when the series ends unless another follows.
+	// lastTime is that of the latest report, and firstTime precedes it by the faulty time less the healthy time.
+	// endTime is when the series ends unless another report follows.
 	firstTime, lastTime, endTime time.Duration
 	hasRestarted                 bool
 	// storedTime is the lastTime that the node's record holds.
@@ -30,6 +31,8 @@ func (service *Service) observeFaults(state *nodeState, summary *directorypb.Nod
 	faults, now := &state.faults, service.options.Loop.GetMonotonicTime()
 	if now >= faults.endTime {
 		*faults = faultPeriod{firstTime: now}
+	} else if !hasRestarted && state.summary != nil && !state.summary.IsDegraded { // The healthy time since lastTime shortens the period.
+		faults.firstTime = min(now, faults.firstTime+2*(now-faults.lastTime))
 	}
 	faults.lastTime, faults.hasRestarted = now, faults.hasRestarted || hasRestarted
 	faults.endTime = now + service.getRecoveryDuration()

@@ -165,7 +165,7 @@ func (service *Service) initialize(records []*directorypb.Record) {
 	for _, record := range records {
 		service.applyRecord(record)
 	}
-	service.mover.loadCopysets()
+	service.mover.loadLayout()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 && !isAdopted {
 		transaction.put(&directorypb.Record{Cluster: &directorypb.ClusterRecord{Version: version.FirstClusterVersion}})
@@ -397,7 +397,7 @@ func (service *Service) applyRecord(record *directorypb.Record) {
 	for _, id := range service.catalog.Put(record) {
 		service.forgetShard(id)
 	}
-	if record.Copysets == nil && record.Fences == nil {
+	if record.Fences == nil {
 		service.encodedRecords.Put(catalog.GetKey(record), record.Sequence, encodeRecord(record))
 	}
 	if node := record.Node; node != nil {

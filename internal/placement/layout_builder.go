@@ -1,0 +1,234 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// linksPerCell gives each node 14 peers: few enough that three random failures rarely share a shard, and enough to spread a repair.
+const linksPerCell = 4
+
+// layoutBuilder edits a copy of a layout.
+type layoutBuilder struct {
+	*Topology
+	Layout
+	// random has a fixed seed. A random graph of links has a small diameter, so load spreads in few moves.
+	random *rand.Rand
+}
+
+// updateLayout adapts previous to the topology with few changes. The result has every node that is not leaving.
+// It is a fixed point: updating it again changes nothing.
+func updateLayout(topology *Topology, previous Layout) Layout {
+	builder := layoutBuilder{
+		Topology: topology, Layout: Layout{Cells: slices.Clone(previous.Cells), Links: slices.Clone(previous.Links)},
+		random: rand.New(rand.NewPCG(uint64(len(previous.Links)), 0)),
+	}
+	builder.assignNodes()
+	for builder.separateZones() {
+	}
+	builder.linkCells()
+	builder.updateGuests()
+	return builder.Layout
+}
+
+func (builder *layoutBuilder) isMember(id identity.NodeID) bool {
+	node := builder.GetNode(id)
+	return node.ID != 0 && !node.IsLeaving
+}
+
+// assignNodes removes the leaving nodes, and adds each new one to the fullest incomplete cell, if possible without its zone.
+func (builder *layoutBuilder) assignNodes() {
+	for index, cell := range builder.Cells {
+		builder.Cells[index] = slices.DeleteFunc(slices.Clone(cell), func(id identity.NodeID) bool { return !builder.isMember(id) })
+	}
+	cellSize, assigned := builder.replicationFactor/2+1, builder.IndexCells()
+	for _, node := range builder.nodes {
+		if node.IsLeaving || assigned[node.ID] != nil {
+			continue
+		}
+		bestIndex, bestScore := len(builder.Cells), -1
+		for index, cell := range builder.Cells {
+			if score := 2*len(cell) - builder.countInZone(cell, node.Zone); len(cell) < cellSize && score > bestScore {
+				bestIndex, bestScore = index, score
+			}
+		}
+		if bestIndex == len(builder.Cells) {
+			builder.Cells = append(builder.Cells, nil)
+		}
+		builder.Cells[bestIndex] = builder.Cells[bestIndex].Replace(0, node.ID)
+	}
+}
+
+// separateZones exchanges nodes between cells so that fewer pairs in a cell share a zone, and reports whether it did.
+func (builder *layoutBuilder) separateZones() (hasChanged bool) {
+	for index := range builder.Cells {
+		cell := builder.Cells[index]
+		for _, member := range slices.Backward(cell) {
+			if builder.countInZone(cell, builder.GetNode(member).Zone) > 1 {
+				hasChanged = builder.zoneCount > 1 && builder.exchangeNode(index, builder.GetNode(member)) || hasChanged
+				break
+			}
+		}
+	}
+	return hasChanged
+}
+
+// exchangeNode searches from the newest nodes, which have the least data.
+func (builder *layoutBuilder) exchangeNode(index int, node Node) bool {
+	rest := builder.Cells[index].Replace(node.ID, 0)
+	for otherIndex, other := range slices.Backward(builder.Cells) {
+		for _, id := range slices.Backward(other) {
+			zone := builder.GetNode(id).Zone
+			if otherIndex == index || zone == node.Zone {
+				continue
+			}
+			pairCount := builder.countInZone(rest, node.Zone) + builder.countInZone(other, zone) - 1
+			if builder.countInZone(rest, zone)+builder.countInZone(other, node.Zone) < pairCount {
+				builder.Cells[index], builder.Cells[otherIndex] = rest.Replace(0, id), other.Replace(id, node.ID)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (builder *layoutBuilder) listNeighbors() [][]int {
+	neighbors := make([][]int, len(builder.Cells))
+	for _, link := range builder.Links {
+		neighbors[link.First], neighbors[link.Second] = append(neighbors[link.First], link.Second), append(neighbors[link.Second], link.First)
+	}
+	return neighbors
+}
+
+// linkCells gives each cell linksPerCell links where it can. A new cell divides existing links, which keeps the graph connected.
+func (builder *layoutBuilder) linkCells() {
+	builder.Links = slices.DeleteFunc(builder.Links, func(link Link) bool {
+		return len(builder.Cells[link.First]) == 0 || len(builder.Cells[link.Second]) == 0
+	})
+	for linkCount := -1; linkCount != len(builder.Links); {
+		linkCount = len(builder.Links)
+		neighbors := builder.listNeighbors()
+		for index, cell := range builder.Cells {
+			for len(cell) > 0 && len(neighbors[index]) < linksPerCell && builder.addLink(index, neighbors) {
+				neighbors = builder.listNeighbors()
+			}
+		}
+	}
+}
+
+func (builder *layoutBuilder) addLink(index int, neighbors [][]int) bool {
+	canLink := func(other int) bool {
+		return other != index && len(builder.Cells[other]) > 0 && !slices.Contains(neighbors[index], other)
+	}
+	for other := range builder.Cells {
+		if canLink(other) && len(neighbors[other]) < linksPerCell && (len(neighbors[other]) > 0 || len(builder.Links) == 0) {
+			builder.Links = append(builder.Links, Link{First: other, Second: index})
+			return true
+		}
+	}
+	if len(neighbors[index])+2 > linksPerCell {
+		return false
+	}
+	for _, position := range builder.random.Perm(len(builder.Links)) {
+		if link := builder.Links[position]; canLink(link.First) && canLink(link.Second) {
+			builder.Links[position] = Link{First: link.First, Second: index}
+			builder.Links = append(builder.Links, Link{First: link.Second, Second: index})
+			return true
+		}
+	}
+	return false
+}
+
+// hasZones reports whether some copyset within members keeps the zone limit.
+func (builder *layoutBuilder) hasZones(members Copyset) bool {
+	usableCount := 0
+	for index, member := range members {
+		if builder.countInZone(members[:index], builder.GetNode(member).Zone) < builder.zoneLimit {
+			usableCount++
+		}
+	}
+	return usableCount >= builder.getCopysetSize()
+}
+
+// isComplete reports whether members hold a copyset and a spare node, to which a single replica can move.
+func (builder *layoutBuilder) isComplete(members Copyset) bool {
+	return len(members) >= min(builder.replicationFactor+1, builder.memberCount) && builder.hasZones(members)
+}
+
+// updateGuests removes the guests that a link does not need, and adds those that it does.
+func (builder *layoutBuilder) updateGuests() {
+	guestCounts := map[identity.NodeID]int{}
+	for index := range builder.Links {
+		link := &builder.Links[index]
+		link.Guests = slices.DeleteFunc(slices.Clone(link.Guests), func(guest identity.NodeID) bool {
+			return !builder.isMember(guest) || builder.Cells[link.First].Contains(guest) || builder.Cells[link.Second].Contains(guest)
+		})
+		for _, guest := range link.Guests {
+			if builder.isComplete(builder.listMembers(*link).Replace(guest, 0)) {
+				link.Guests = link.Guests.Replace(guest, 0)
+			} else {
+				guestCounts[guest]++
+			}
+		}
+	}
+	for index := range builder.Links {
+		for link := &builder.Links[index]; !builder.isComplete(builder.listMembers(*link)); {
+			guest := builder.selectGuest(builder.listMembers(*link), guestCounts)
+			link.Guests = link.Guests.Replace(0, guest)
+			guestCounts[guest]++
+		}
+	}
+	for builder.spreadGuests(guestCounts) {
+	}
+}
+
+// spreadGuests replaces each guest that has two links more than another node of its zone, and reports whether it replaced any.
+func (builder *layoutBuilder) spreadGuests(guestCounts map[identity.NodeID]int) (hasChanged bool) {
+	for index := range builder.Links {
+		link := &builder.Links[index]
+		for _, guest := range link.Guests {
+			members := builder.listMembers(*link)
+			position := slices.IndexFunc(builder.nodes, func(node Node) bool {
+				return guestCounts[node.ID]+2 <= guestCounts[guest] && node.Zone == builder.GetNode(guest).Zone &&
+					node.CanReceive() && !members.Contains(node.ID)
+			})
+			if position >= 0 {
+				link.Guests, hasChanged = link.Guests.Replace(guest, builder.nodes[position].ID), true
+				guestCounts[guest]--
+				guestCounts[builder.nodes[position].ID]++
+			}
+		}
+	}
+	return hasChanged
+}
+
+// selectGuest prefers, in order: a zone that members need, a node that can receive replicas, one that is a
+// guest of few links, and a zone with room. A move waits for an absent guest until it returns or is leaving.
+func (builder *layoutBuilder) selectGuest(members Copyset, guestCounts map[identity.NodeID]int) (best identity.NodeID) {
+	const neededZonePenalty, absencePenalty = 1 << 24, 1 << 16
+	zonePenalty := 1
+	if !builder.hasZones(members) {
+		zonePenalty = neededZonePenalty
+	}
+	lowestPenalty := math.MaxInt
+	for _, index := range builder.random.Perm(len(builder.nodes)) {
+		node := builder.nodes[index]
+		if node.IsLeaving || members.Contains(node.ID) {
+			continue
+		}
+		penalty := 2 * guestCounts[node.ID]
+		if builder.countInZone(members, node.Zone) >= builder.zoneLimit {
+			penalty += zonePenalty
+		}
+		if !node.CanReceive() {
+			penalty += absencePenalty
+		}
+		if penalty < lowestPenalty {
+			best, lowestPenalty = node.ID, penalty
+		}
+	}
+	return best
+}
