@@ -1,5 +1,7 @@
 # Copysets, and how shards reach them
 
+[Cells](cell-placement.md) have replaced the layout below.
+
 ## Problem
 
 9,000 shards on 120 or 1,000 nodes need few peers per node, so that messages batch and three failures
