@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A provisioning job applies its role assignments, its own included, again and again.
@@ -63,6 +64,6 @@ func TestAdministrationSucceedsWhileOtherRolesChange(t *testing.T) {
 	progress, err := pb.NewFleetClient(connection).PreSplit(t.Context(), &pb.PreSplitRequest{Keys: [][]byte{[]byte("x"), []byte("y")}})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, progress.RemainingKeyCount)
-	_, err = pb.NewAdminClient(connection).FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: 1})
+	_, err = pb.NewAdminClient(connection).FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: version.LatestClusterVersion})
 	require.NoError(t, err)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 func TestVerifyComparesTheDirectory(t *testing.T) {
@@ -16,7 +17,7 @@ func TestVerifyComparesTheDirectory(t *testing.T) {
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
 	admin := pb.NewAdminClient(dialNode(t, cluster.Nodes[0]))
 	// A node is ready before the directory has its first rows. This call returns only once the directory serves.
-	_, err := admin.FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: 1})
+	_, err := admin.FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: version.LatestClusterVersion})
 	require.NoError(t, err)
 	stream, err := admin.Verify(t.Context(), &pb.VerifyRequest{IncludeDirectory: true})
 	require.NoError(t, err)
