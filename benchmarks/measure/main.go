@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/pflag"
+
+	"github.com/wilvane/tidemark/internal/workload"
 )
 
 // postgresServer is the value of --servers that selects experiments/postgres-comparison.
@@ -117,6 +119,10 @@ func (options *options) validateOptions() error {
 }
 
 func runRounds(ctx context.Context, options *options) error {
+	// The kernel would otherwise queue the generator's threads behind the checker's, even beside idle cores.
+	if err := os.Setenv(workload.CheckerPrefixVariable, "chrt --idle 0"); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "tidemark-measure-")
 	if err != nil {
 		return err
