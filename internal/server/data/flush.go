@@ -3,6 +3,8 @@ package data
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/osenv"
@@ -13,6 +15,13 @@ type connectionQueue struct {
 	mutex       sync.Mutex
 	connections []*framedConnection
 	firstIndex  int
+
+	getTime func() time.Duration
+	// flushTime is when the last flush began. hasReads is set if a read was answered since.
+	flushTime atomic.Int64
+	hasReads  atomic.Bool
+	// taskCount counts the read tasks, each of which ends with a flush.
+	taskCount atomic.Int32
 }
 
 func (queue *connectionQueue) addConnection(connection *framedConnection) {
@@ -35,8 +44,18 @@ func (queue *connectionQueue) takeConnection() (connection *framedConnection, re
 	return connection, len(queue.connections) - queue.firstIndex
 }
 
+// flushAfterCycle leaves the responses to a read task, or those of writes to the next reads, for up to maxDelay.
+func (queue *connectionQueue) flushAfterCycle(maxDelay time.Duration) {
+	hasUnsentReads := queue.hasReads.Load() && queue.taskCount.Load() == 0
+	if maxDelay == 0 || hasUnsentReads || time.Duration(queue.flushTime.Load())+maxDelay <= queue.getTime() {
+		queue.flushConnections()
+	}
+}
+
 // flushConnections leaves the connections that are added meanwhile to whoever adds them.
 func (queue *connectionQueue) flushConnections() {
+	queue.flushTime.Store(int64(queue.getTime()))
+	queue.hasReads.Store(false)
 	connection, remainingCount := queue.takeConnection()
 	for ; connection != nil; remainingCount-- {
 		if connection.flushResponses(); remainingCount == 0 {
@@ -58,8 +77,10 @@ func (executor flushingExecutor) Submit(class env.TaskClass, task func()) {
 		executor.Executor.Submit(class, task)
 		return
 	}
+	executor.unflushed.taskCount.Add(1)
 	executor.Executor.Submit(class, func() {
 		task()
+		executor.unflushed.taskCount.Add(-1)
 		executor.unflushed.flushConnections()
 	})
 }

@@ -60,7 +60,7 @@ func (connection *framedConnection) open() {
 	server := connection.server
 	server.Budgets.Responses.AddConnection(&connection.account, connection.cancel)
 	var err error
-	if connection.watch, err = server.Loop.Watch(connection.socket.GetDescriptor(), connection.handleReady); err != nil {
+	if connection.watch, err = server.Loop.WatchClient(connection.socket.GetDescriptor(), connection.handleReady); err != nil {
 		connection.close()
 		return
 	}

@@ -23,13 +23,14 @@ type Server struct {
 func NewServer(shared *backend.Backend) *Server {
 	server, budgetBytes := &Server{Backend: shared}, shared.Budgets.Requests.LimitBytes
 	server.waitingScanBudget.LimitBytes, server.retainedInputBudget.LimitBytes = budgetBytes/4, budgetBytes
+	server.unflushed.getTime = shared.GetUptime
 	return server
 }
 
 // RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
 	server.serve = serve
-	server.Loop.SetFlush(server.unflushed.flushConnections)
+	server.Loop.SetFlush(server.unflushed.flushAfterCycle)
 	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
 }
 

@@ -176,6 +176,9 @@ func (call *streamCall) queueResponse(response *pb.Response) {
 	}
 	isLocalRead := call.isDirect && (response.Scan != nil || response.Get != nil)
 	server.Budgets.Responses.ChargeBytes(&stream.account, stream.batches[len(stream.batches)-1].addResponse(call.tag, response, call.isDirect))
+	if isLocalRead && !server.unflushed.hasReads.Load() {
+		server.unflushed.hasReads.Store(true)
+	}
 	stream.transport.requestSend(isLocalRead)
 }
 
