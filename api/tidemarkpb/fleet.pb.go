@@ -590,9 +590,13 @@ type ShardInfo struct {
 	// The size of the leader's replica.
 	StoredBytes uint64 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Requests per second.
-	RequestRate   float64 `protobuf:"fixed64,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestRate float64 `protobuf:"fixed64,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// The shard is taking over the next one, or giving its keys to the previous one.
+	IsMerging bool `protobuf:"varint,4,opt,name=is_merging,json=isMerging,proto3" json:"is_merging,omitempty"`
+	// A command has split the shard off, so its size does not merge it into the previous one.
+	IsManuallySplit bool `protobuf:"varint,5,opt,name=is_manually_split,json=isManuallySplit,proto3" json:"is_manually_split,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardInfo) Reset() {
@@ -646,6 +650,20 @@ func (x *ShardInfo) GetRequestRate() float64 {
 	return 0
 }
 
+func (x *ShardInfo) GetIsMerging() bool {
+	if x != nil {
+		return x.IsMerging
+	}
+	return false
+}
+
+func (x *ShardInfo) GetIsManuallySplit() bool {
+	if x != nil {
+		return x.IsManuallySplit
+	}
+	return false
+}
+
 type SplitShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -690,6 +708,96 @@ func (x *SplitShardRequest) GetKey() []byte {
 	return nil
 }
 
+type MergeShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From ListShards.
+	Source        *ShardDescriptor `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardRequest) Reset() {
+	*x = MergeShardRequest{}
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardRequest) ProtoMessage() {}
+
+func (x *MergeShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardRequest.ProtoReflect.Descriptor instead.
+func (*MergeShardRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeShardRequest) GetSource() *ShardDescriptor {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+type MergeShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once the shards are merged.
+	Progress      string `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardResponse) Reset() {
+	*x = MergeShardResponse{}
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardResponse) ProtoMessage() {}
+
+func (x *MergeShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardResponse.ProtoReflect.Descriptor instead.
+func (*MergeShardResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MergeShardResponse) GetProgress() string {
+	if x != nil {
+		return x.Progress
+	}
+	return ""
+}
+
 type PreSplitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 100,000 keys, in any order.
@@ -700,7 +808,7 @@ type PreSplitRequest struct {
 
 func (x *PreSplitRequest) Reset() {
 	*x = PreSplitRequest{}
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +820,7 @@ func (x *PreSplitRequest) String() string {
 func (*PreSplitRequest) ProtoMessage() {}
 
 func (x *PreSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +833,7 @@ func (x *PreSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreSplitRequest.ProtoReflect.Descriptor instead.
 func (*PreSplitRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PreSplitRequest) GetKeys() [][]byte {
@@ -749,7 +857,7 @@ type PreSplitResponse struct {
 
 func (x *PreSplitResponse) Reset() {
 	*x = PreSplitResponse{}
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +869,7 @@ func (x *PreSplitResponse) String() string {
 func (*PreSplitResponse) ProtoMessage() {}
 
 func (x *PreSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +882,7 @@ func (x *PreSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreSplitResponse.ProtoReflect.Descriptor instead.
 func (*PreSplitResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PreSplitResponse) GetRemainingKeyCount() uint32 {
@@ -810,7 +918,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +930,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +943,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveReplicaRequest) GetShardId() uint64 {
@@ -877,7 +985,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +997,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1010,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeaderRequest) GetShardId() uint64 {
@@ -967,13 +1075,20 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x11ListShardsRequest\"k\n" +
 	"\x12ListShardsResponse\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.tidemark.v1.ShardInfoR\x06shards\x12%\n" +
-	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"{\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"\xc6\x01\n" +
 	"\tShardInfo\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12!\n" +
-	"\frequest_rate\x18\x03 \x01(\x01R\vrequestRate\"%\n" +
+	"\frequest_rate\x18\x03 \x01(\x01R\vrequestRate\x12\x1d\n" +
+	"\n" +
+	"is_merging\x18\x04 \x01(\bR\tisMerging\x12*\n" +
+	"\x11is_manually_split\x18\x05 \x01(\bR\x0fisManuallySplit\"%\n" +
 	"\x11SplitShardRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"%\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"I\n" +
+	"\x11MergeShardRequest\x124\n" +
+	"\x06source\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x06source\"0\n" +
+	"\x12MergeShardResponse\x12\x1a\n" +
+	"\bprogress\x18\x01 \x01(\tR\bprogress\"%\n" +
 	"\x0fPreSplitRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x9e\x01\n" +
 	"\x10PreSplitResponse\x12.\n" +
@@ -995,7 +1110,7 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x01\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_DESTROYED\x10\x032\xf3\x04\n" +
+	"\x14NODE_STATE_DESTROYED\x10\x032\xc2\x05\n" +
 	"\x05Fleet\x12O\n" +
 	"\tListNodes\x12\x1d.tidemark.v1.ListNodesRequest\x1a\x1e.tidemark.v1.ListNodesResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\tDrainNode\x12\x1d.tidemark.v1.DrainNodeRequest\x1a\x1a.tidemark.v1.FleetResponse\x12L\n" +
@@ -1003,7 +1118,9 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"ListShards\x12\x1e.tidemark.v1.ListShardsRequest\x1a\x1f.tidemark.v1.ListShardsResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"SplitShard\x12\x1e.tidemark.v1.SplitShardRequest\x1a\x1a.tidemark.v1.FleetResponse\x12G\n" +
+	"SplitShard\x12\x1e.tidemark.v1.SplitShardRequest\x1a\x1a.tidemark.v1.FleetResponse\x12M\n" +
+	"\n" +
+	"MergeShard\x12\x1e.tidemark.v1.MergeShardRequest\x1a\x1f.tidemark.v1.MergeShardResponse\x12G\n" +
 	"\bPreSplit\x12\x1c.tidemark.v1.PreSplitRequest\x1a\x1d.tidemark.v1.PreSplitResponse\x12J\n" +
 	"\vMoveReplica\x12\x1f.tidemark.v1.MoveReplicaRequest\x1a\x1a.tidemark.v1.FleetResponse\x12P\n" +
 	"\x0eTransferLeader\x12\".tidemark.v1.TransferLeaderRequest\x1a\x1a.tidemark.v1.FleetResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
@@ -1021,7 +1138,7 @@ func file_api_tidemarkpb_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tidemarkpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_tidemarkpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_tidemarkpb_fleet_proto_goTypes = []any{
 	(NodeState)(0),                // 0: tidemark.v1.NodeState
 	(*FleetResponse)(nil),         // 1: tidemark.v1.FleetResponse
@@ -1034,44 +1151,50 @@ var file_api_tidemarkpb_fleet_proto_goTypes = []any{
 	(*ListShardsResponse)(nil),    // 8: tidemark.v1.ListShardsResponse
 	(*ShardInfo)(nil),             // 9: tidemark.v1.ShardInfo
 	(*SplitShardRequest)(nil),     // 10: tidemark.v1.SplitShardRequest
-	(*PreSplitRequest)(nil),       // 11: tidemark.v1.PreSplitRequest
-	(*PreSplitResponse)(nil),      // 12: tidemark.v1.PreSplitResponse
-	(*MoveReplicaRequest)(nil),    // 13: tidemark.v1.MoveReplicaRequest
-	(*TransferLeaderRequest)(nil), // 14: tidemark.v1.TransferLeaderRequest
-	(*Fence)(nil),                 // 15: tidemark.v1.Fence
-	(*Route)(nil),                 // 16: tidemark.v1.Route
+	(*MergeShardRequest)(nil),     // 11: tidemark.v1.MergeShardRequest
+	(*MergeShardResponse)(nil),    // 12: tidemark.v1.MergeShardResponse
+	(*PreSplitRequest)(nil),       // 13: tidemark.v1.PreSplitRequest
+	(*PreSplitResponse)(nil),      // 14: tidemark.v1.PreSplitResponse
+	(*MoveReplicaRequest)(nil),    // 15: tidemark.v1.MoveReplicaRequest
+	(*TransferLeaderRequest)(nil), // 16: tidemark.v1.TransferLeaderRequest
+	(*Fence)(nil),                 // 17: tidemark.v1.Fence
+	(*Route)(nil),                 // 18: tidemark.v1.Route
+	(*ShardDescriptor)(nil),       // 19: tidemark.v1.ShardDescriptor
 }
 var file_api_tidemarkpb_fleet_proto_depIdxs = []int32{
 	4,  // 0: tidemark.v1.ListNodesResponse.nodes:type_name -> tidemark.v1.NodeInfo
 	0,  // 1: tidemark.v1.NodeInfo.state:type_name -> tidemark.v1.NodeState
-	15, // 2: tidemark.v1.DrainNodeRequest.fence:type_name -> tidemark.v1.Fence
+	17, // 2: tidemark.v1.DrainNodeRequest.fence:type_name -> tidemark.v1.Fence
 	0,  // 3: tidemark.v1.SetNodeStateRequest.state:type_name -> tidemark.v1.NodeState
-	15, // 4: tidemark.v1.SetNodeStateRequest.fence:type_name -> tidemark.v1.Fence
+	17, // 4: tidemark.v1.SetNodeStateRequest.fence:type_name -> tidemark.v1.Fence
 	9,  // 5: tidemark.v1.ListShardsResponse.shards:type_name -> tidemark.v1.ShardInfo
-	16, // 6: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
-	15, // 7: tidemark.v1.MoveReplicaRequest.fence:type_name -> tidemark.v1.Fence
-	15, // 8: tidemark.v1.TransferLeaderRequest.fence:type_name -> tidemark.v1.Fence
-	2,  // 9: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
-	5,  // 10: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
-	6,  // 11: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
-	7,  // 12: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
-	10, // 13: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
-	11, // 14: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
-	13, // 15: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
-	14, // 16: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
-	3,  // 17: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
-	1,  // 18: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
-	1,  // 19: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
-	8,  // 20: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
-	1,  // 21: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
-	12, // 22: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
-	1,  // 23: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
-	1,  // 24: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 6: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
+	19, // 7: tidemark.v1.MergeShardRequest.source:type_name -> tidemark.v1.ShardDescriptor
+	17, // 8: tidemark.v1.MoveReplicaRequest.fence:type_name -> tidemark.v1.Fence
+	17, // 9: tidemark.v1.TransferLeaderRequest.fence:type_name -> tidemark.v1.Fence
+	2,  // 10: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
+	5,  // 11: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
+	6,  // 12: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
+	7,  // 13: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
+	10, // 14: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
+	11, // 15: tidemark.v1.Fleet.MergeShard:input_type -> tidemark.v1.MergeShardRequest
+	13, // 16: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
+	15, // 17: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
+	16, // 18: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
+	3,  // 19: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
+	1,  // 20: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
+	1,  // 21: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
+	8,  // 22: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
+	1,  // 23: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
+	12, // 24: tidemark.v1.Fleet.MergeShard:output_type -> tidemark.v1.MergeShardResponse
+	14, // 25: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
+	1,  // 26: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
+	1,  // 27: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_fleet_proto_init() }
@@ -1086,7 +1209,7 @@ func file_api_tidemarkpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_fleet_proto_rawDesc), len(file_api_tidemarkpb_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

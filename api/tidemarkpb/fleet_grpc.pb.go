@@ -24,6 +24,7 @@ const (
 	Fleet_SetNodeState_FullMethodName   = "/tidemark.v1.Fleet/SetNodeState"
 	Fleet_ListShards_FullMethodName     = "/tidemark.v1.Fleet/ListShards"
 	Fleet_SplitShard_FullMethodName     = "/tidemark.v1.Fleet/SplitShard"
+	Fleet_MergeShard_FullMethodName     = "/tidemark.v1.Fleet/MergeShard"
 	Fleet_PreSplit_FullMethodName       = "/tidemark.v1.Fleet/PreSplit"
 	Fleet_MoveReplica_FullMethodName    = "/tidemark.v1.Fleet/MoveReplica"
 	Fleet_TransferLeader_FullMethodName = "/tidemark.v1.Fleet/TransferLeader"
@@ -45,6 +46,8 @@ type FleetClient interface {
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 	// SplitShard makes a key the first key of a shard.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*FleetResponse, error)
+	// MergeShard merges a shard into the previous one. Repeat the request until its response is empty.
+	MergeShard(ctx context.Context, in *MergeShardRequest, opts ...grpc.CallOption) (*MergeShardResponse, error)
 	// PreSplit splits at many keys and spreads the new shards over the nodes. Repeat the request
 	// until its response is zero. The work stops 30 seconds after the last request.
 	PreSplit(ctx context.Context, in *PreSplitRequest, opts ...grpc.CallOption) (*PreSplitResponse, error)
@@ -112,6 +115,16 @@ func (c *fleetClient) SplitShard(ctx context.Context, in *SplitShardRequest, opt
 	return out, nil
 }
 
+func (c *fleetClient) MergeShard(ctx context.Context, in *MergeShardRequest, opts ...grpc.CallOption) (*MergeShardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeShardResponse)
+	err := c.cc.Invoke(ctx, Fleet_MergeShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *fleetClient) PreSplit(ctx context.Context, in *PreSplitRequest, opts ...grpc.CallOption) (*PreSplitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PreSplitResponse)
@@ -158,6 +171,8 @@ type FleetServer interface {
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	// SplitShard makes a key the first key of a shard.
 	SplitShard(context.Context, *SplitShardRequest) (*FleetResponse, error)
+	// MergeShard merges a shard into the previous one. Repeat the request until its response is empty.
+	MergeShard(context.Context, *MergeShardRequest) (*MergeShardResponse, error)
 	// PreSplit splits at many keys and spreads the new shards over the nodes. Repeat the request
 	// until its response is zero. The work stops 30 seconds after the last request.
 	PreSplit(context.Context, *PreSplitRequest) (*PreSplitResponse, error)
@@ -189,6 +204,9 @@ func (UnimplementedFleetServer) ListShards(context.Context, *ListShardsRequest) 
 }
 func (UnimplementedFleetServer) SplitShard(context.Context, *SplitShardRequest) (*FleetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
+}
+func (UnimplementedFleetServer) MergeShard(context.Context, *MergeShardRequest) (*MergeShardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeShard not implemented")
 }
 func (UnimplementedFleetServer) PreSplit(context.Context, *PreSplitRequest) (*PreSplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PreSplit not implemented")
@@ -310,6 +328,24 @@ func _Fleet_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Fleet_MergeShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServer).MergeShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fleet_MergeShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServer).MergeShard(ctx, req.(*MergeShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Fleet_PreSplit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PreSplitRequest)
 	if err := dec(in); err != nil {
@@ -390,6 +426,10 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShard",
 			Handler:    _Fleet_SplitShard_Handler,
+		},
+		{
+			MethodName: "MergeShard",
+			Handler:    _Fleet_MergeShard_Handler,
 		},
 		{
 			MethodName: "PreSplit",

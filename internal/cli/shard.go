@@ -25,9 +25,9 @@ const maxPreSplitShardCount = 100_000
 func init() { registerCommand(groupOps, newShardCommand) }
 
 func newShardCommand(app *app) *cobra.Command {
-	command := &cobra.Command{Use: "shard", Short: "List, split and move shards"}
+	command := &cobra.Command{Use: "shard", Short: "List, split, merge and move shards"}
 	command.AddCommand(newShardListCommand(app), newShardSplitCommand(app), newShardPreSplitCommand(app),
-		newShardMoveCommand(app), newShardTransferCommand(app))
+		newShardMergeCommand(app), newShardMoveCommand(app), newShardTransferCommand(app))
 	return command
 }
 
@@ -44,6 +44,8 @@ type shardRecord struct {
 	Leader      uint32   `json:"leader_node_id"`
 	Voters      []uint32 `json:"voter_node_ids"`
 	IsMoving    bool     `json:"is_moving"`
+	IsMerging   bool     `json:"is_merging"`
+	IsManual    bool     `json:"is_manually_split"`
 	StoredBytes uint64   `json:"stored_bytes"`
 	RequestRate float64  `json:"request_rate"`
 }
@@ -75,6 +77,7 @@ func (app *app) printShardList(ctx context.Context, fleet pb.FleetClient, isSele
 			ID: descriptor.Id, IsDirectory: descriptor.GetShardID() == identity.DirectoryShardID, Generation: descriptor.Generation,
 			Leader: shard.Route.LeaderNodeId, Voters: listVoterIDs(descriptor), IsMoving: placement.IsChanging(descriptor),
 			IsSystem: descriptor.GetShardID().IsSystem(), StoredBytes: shard.StoredBytes, RequestRate: shard.RequestRate,
+			IsMerging: shard.IsMerging, IsManual: shard.IsManuallySplit,
 		}
 		record.Start, record.StartHex = app.encodeData(descriptor.Start)
 		record.End, record.EndHex = app.encodeData(descriptor.End)
@@ -90,6 +93,9 @@ func (app *app) printShardList(ctx context.Context, fleet pb.FleetClient, isSele
 			}
 			if record.IsMoving {
 				voters += " (moving)"
+			}
+			if record.IsMerging {
+				voters += " (merging)"
 			}
 			if record.IsDirectory {
 				span = "(directory)"
@@ -135,7 +141,7 @@ func newShardSplitCommand(app *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "split KEY",
 		Short: "Make a key the first key of a shard",
-		Long:  "Make a key the first key of a shard. No data is copied. Shards never merge again.",
+		Long:  "Make a key the first key of a shard. No data is copied. The split stays, however small the shards are.",
 		Args:  cobra.ExactArgs(1),
 		RunE: app.runWithFleet(func(ctx context.Context, fleet pb.FleetClient, arguments []string) error {
 			key, err := keys.parseKey(app, arguments[0])
@@ -180,7 +186,7 @@ func newShardPreSplitCommand(app *app) *cobra.Command {
 FILE has one key on each line, or is - for standard input. --integers instead divides the tuple keys
 whose first element is in a range, such as tenant IDs, evenly.
 
-Shards never merge again. If the command is interrupted, run it again to continue.`,
+The splits stay, however small the shards are. If the command is interrupted, run it again to continue.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: app.runWithFleet(func(ctx context.Context, fleet pb.FleetClient, arguments []string) (err error) {
 			request := &pb.PreSplitRequest{}

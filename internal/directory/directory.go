@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/merge"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -78,6 +79,8 @@ type Stats struct {
 
 // Directory is one node's agent, and its view of the cluster's metadata.
 type Directory struct {
+	Merges *merge.Service
+
 	options Options
 	// catalog has every record up to sequence, and possibly founding records, whose sequence is zero.
 	catalog  *catalog.Catalog
@@ -123,7 +126,10 @@ func Open(options Options) (*Directory, error) {
 	}
 	directory.cacheFile = &cacheFile{directory: directory}
 	directory.reporter = newReporter(directory)
+	directory.Merges = directory.newMergeService()
 	directory.balancer = balancer.New(balancer.Options{
+		Merger: directory.Merges, DisableMerges: options.Tuning.DisableMerges, BusyRequestRate: options.Tuning.BusyRequestRate,
+		GetPhysicalTime: options.Clock.GetPhysicalTime, GetClusterVersion: directory.GetClusterVersion,
 		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
 		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader,
@@ -269,7 +275,9 @@ func (directory *Directory) GetStats() Stats {
 
 // applyRecord adds a record from the change feed.
 func (directory *Directory) applyRecord(record *directorypb.Record) {
-	directory.catalog.Put(record)
+	for _, id := range directory.catalog.Put(record) {
+		delete(directory.hints, id)
+	}
 	directory.sequence = record.Sequence
 	directory.observeRecord(record)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/balancer"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -95,7 +96,8 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		options.Store.CancelMove(shardID)
 		done(nil)
 	case len(order.SplitKeys) > 0:
-		directory.balancer.SplitShard(shardID, order.SplitKeys, "command", func(_ []identity.ShardID, failure *pb.Error) { done(failure) })
+		directory.balancer.SplitShard(shardID, order.SplitKeys, balancer.SplitByCommand,
+			func(_ []identity.ShardID, failure *pb.Error) { done(failure) })
 	case identity.NodeID(order.LeaderNodeId) == options.NodeID:
 		done(nil)
 	case !options.Liveness.CanLead(identity.NodeID(order.LeaderNodeId)):

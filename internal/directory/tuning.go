@@ -13,6 +13,7 @@ const (
 	DefaultSplitBytes  = 1536 << 20
 	// At defaultDedicatedLeaderNodeCount, the service answers half of its highest rate of periodic reports.
 	defaultDedicatedLeaderNodeCount = 250
+	defaultBusyRequestRate          = 1000
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have
@@ -25,6 +26,10 @@ type Tuning struct {
 	// DisableBalancing turns off splits by load, and moves and leadership transfers that only
 	// improve balance. Repair, decommissioning, splits by size and commands still work.
 	DisableBalancing bool
+	// DisableMerges turns off the merges that no command asks for. Only tests of a fixed layout set it.
+	DisableMerges bool
+	// BusyRequestRate is the rate of the shards that a node leads below which none splits by load.
+	BusyRequestRate float64
 	// DedicatedLeaderNodeCount is the cluster size from which the directory's leader leads no data shard.
 	DedicatedLeaderNodeCount int
 	// MaxVersion lowers the highest cluster version that the node supports, to test clusters of mixed versions.
@@ -38,6 +43,7 @@ func (tuning Tuning) GetMaxVersion() uint32 {
 
 func (tuning Tuning) applyDefaults() Tuning {
 	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
+	tuning.BusyRequestRate = cmp.Or(tuning.BusyRequestRate, defaultBusyRequestRate)
 	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
 	tuning.DedicatedLeaderNodeCount = cmp.Or(tuning.DedicatedLeaderNodeCount, defaultDedicatedLeaderNodeCount)
 	tuning.MaxVersion = tuning.GetMaxVersion()

@@ -29,7 +29,7 @@ func (service *Service) checkShard(leader *replica.Replica) *pb.Error {
 	case leader.HasFullDisk():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot merge while the disk of a replica is full", id)
 	// A log has one erasure watermark for all keys, which a copy of older history would lower.
-	case state.GCPolicy.GetHeldTimestamp(state.Descriptor.GetKeySpan()) < erasureTarget:
+	case max(state.GCThreshold, state.GCPolicy.GetHeldTimestamp(state.Descriptor.GetKeySpan())) < erasureTarget:
 		return newRefusal("shard %d has a hold on history that is due for erasure", id)
 	case state.GCPolicy == nil || state.GCThreshold < erasureTarget:
 		return newConflict("the GC threshold of shard %d is %d, behind the erasure target %d", id, state.GCThreshold, erasureTarget)

@@ -56,7 +56,7 @@ type Options struct {
 // Stats describes the merges whose target the node has led.
 type Stats struct {
 	FinishedCount, CancelledCount, CopiedBytes uint64
-	// FrozenTime sums, for the finished merges, the time from the first request to freeze the source until the target served its keys.
+	// FrozenTime sums, for the finished merges, the time from the first refusal of a cross-shard write until the target served all keys.
 	FrozenTime  time.Duration
 	ActiveCount int
 }
@@ -89,7 +89,7 @@ func (service *Service) GetStats() Stats {
 // IsMerging reports whether the node leads the shard, and that takes part in a merge.
 func (service *Service) IsMerging(id identity.ShardID) bool {
 	leader := service.Store.FindReplica(id)
-	return service.targets[id] != nil || leader != nil && (leader.GetState().Merge != nil || leader.IsGCPaused())
+	return service.targets[id] != nil || leader != nil && leader.IsMerging()
 }
 
 // SendOffer asks the leader of the shard before the offered one to merge them. done gets nil once that has begun.

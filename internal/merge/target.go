@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -17,6 +18,8 @@ const (
 	maxActiveCount = 4
 	// maxLivePassCount is the number of passes after which a source freezes although its writes keep up with the copy.
 	maxLivePassCount = 4
+	// No voter of the target lags by more than maxVoterLag chunks. At the freeze, each has logged all of them.
+	maxVoterLag = 16
 	// drainDuration is how long the shards refuse cross-shard writes while they wait for the unresolved ones.
 	drainDuration = 200 * time.Millisecond
 	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
@@ -31,12 +34,14 @@ const (
 type target struct {
 	*Service
 	leader *replica.Replica
+	// sourceID is set from the acceptance of an offer until the decision.
+	sourceID uint64
 	// cursor is the position after the last applied chunk.
 	cursor                    *mergepb.Cursor
 	passCount, passChunkCount int
-	// Every voter logs copiedIndex before the next chunk, so none falls behind, and a recovery finds the copy on each.
-	copiedIndex uint64
-	// freezeTime is zero until the source has been asked to freeze.
+	// chunkIndexes has the log indexes of the last maxVoterLag steps.
+	chunkIndexes []uint64
+	// freezeTime is zero until the shards begin to drain.
 	freezeTime time.Duration
 	// waitTime sums the poll intervals since the last progress.
 	waitTime time.Duration
@@ -116,6 +121,10 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		done(newConflict("shard %d does not precede shard %d", state.Descriptor.Id, offer.ShardId))
 		return
 	}
+	if running := service.targets[leader.GetShardID()]; running != nil && running.sourceID == offer.ShardId {
+		done(nil)
+		return
+	}
 	checkTarget := func() *pb.Error {
 		if len(service.targets) >= maxActiveCount || leader.IsGCPaused() {
 			return newConflict("shard %d or its leader is busy with another merge", state.Descriptor.Id)
@@ -137,6 +146,7 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		done(failure)
 		switch {
 		case failure == nil:
+			added.sourceID = source.Id
 			added.prepareVoters(source)
 		case !added.isStopped():
 			added.stopMerge()
@@ -162,7 +172,7 @@ func (target *target) beginMerge(source *pb.ShardDescriptor) {
 	target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_BEGIN, Source: source}, func() {
 		state := target.leader.GetState()
 		target.cursor = &mergepb.Cursor{GcThreshold: uint64(state.GetReadThreshold()), DeleteThreshold: uint64(state.DeleteThreshold)}
-		target.copiedIndex = state.AppliedIndex
+		target.chunkIndexes = []uint64{state.AppliedIndex}
 		target.copyChunk()
 	}, target.abandonMerge)
 }
@@ -172,11 +182,18 @@ func (target *target) copyChunk() {
 	state, cursor := target.leader.GetState(), target.cursor
 	isCaughtUp := cursor.Through == 0 && (target.passChunkCount == 1 || target.passCount >= maxLivePassCount)
 	read, timeout := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}, stepTimeout
-	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(target.copiedIndex) || target.leader.HasFullDisk()) {
+	requiredIndex := target.chunkIndexes[0]
+	if read.Freezes {
+		requiredIndex = slices.Max(target.chunkIndexes)
+	}
+	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(requiredIndex) || target.leader.HasFullDisk()) {
 		target.repeatStep(target.copyChunk, timeout, newConflict("a replica of the target is down, lags or has a full disk"))
 		return
 	}
 	if read.Freezes {
+		if target.freezeTime == 0 {
+			target.freezeTime, target.waitTime = target.Loop.GetMonotonicTime(), 0
+		}
 		timeout = drainDuration
 		if !target.leader.DrainCommands(drainDuration) {
 			target.repeatStep(target.copyChunk, timeout, newConflict("the target has an unresolved write"))
@@ -184,7 +201,6 @@ func (target *target) copyChunk() {
 		}
 		// Until the decision, a write that needs the frozen source would keep the target from finishing.
 		target.leader.DrainCommands(callTimeout)
-		target.freezeTime = cmp.Or(target.freezeTime, target.Loop.GetMonotonicTime())
 	}
 	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
 		switch step := response.Step; {
@@ -211,7 +227,7 @@ func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 	target.cursor, target.waitTime = next, 0
 	var delay time.Duration
 	if byteCount > 0 && !next.IsLastPass {
-		target.copiedIndex = target.leader.GetState().AppliedIndex
+		target.chunkIndexes = append(target.chunkIndexes[len(target.chunkIndexes)/maxVoterLag:], target.leader.GetState().AppliedIndex)
 		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(target.Store.GetBudgets().SnapshotBytesPerSecond)
 	}
 	target.scheduleStep(delay, target.copyChunk)
@@ -250,6 +266,7 @@ func (target *target) settleMerge() {
 	if target.isStopped() {
 		return
 	}
+	target.sourceID = 0
 	target.leader.ResumeCommands()
 	merge := target.leader.GetState().Merge
 	scheduleRetry := func(*pb.Error) { target.scheduleStep(maxPollInterval/4, target.settleMerge) }

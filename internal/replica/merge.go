@@ -187,3 +187,6 @@ func (replica *Replica) adoptMergeStep() bool {
 	}
 	return kind != shardpb.MergeStep_KIND_UNSPECIFIED
 }
+
+// IsMerging reports whether the shard has an unfinished merge, or the leader is being read for one.
+func (replica *Replica) IsMerging() bool { return replica.state.Merge != nil || replica.IsGCPaused() }

@@ -56,6 +56,8 @@ func (counts Counts) addNode(process *node.Node) {
 		"replica: joint configurations ended early": store.Replicas.EarlyConfigurations,
 		"replica: splits":                           store.Replicas.Splits,
 		"replica: overload refusals":                store.Replicas.RefusedRequests,
+		"merge: finished":                           process.Directory.Merges.GetStats().FinishedCount,
+		"merge: cancelled":                          process.Directory.Merges.GetStats().CancelledCount,
 		"store: checkpoints":                        store.Replicas.Checkpoints,
 		"store: pages at the work limit":            uint64(store.Engine.LimitedPageCount),
 		"store: span summaries recorded":            uint64(store.Engine.SummaryCount),

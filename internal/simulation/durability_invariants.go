@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// spanHistory covers the entries that a shard applied between two of its splits. A write is applied
+// spanHistory covers the entries that a shard applied between two changes of its span. A write is applied
 // before it is acknowledged or read.
 type spanHistory struct {
 	span keyspan.Span
+	// descriptor is the latest one with span.
+	descriptor *pb.ShardDescriptor
 	// applied is the last of those entries, and quorumSize the smallest majority at that entry. They are zero if there is none.
 	applied    logPosition
 	quorumSize int
@@ -24,6 +27,9 @@ func (model *shardModel) recordApplied(state *shard.State) {
 	index := slices.IndexFunc(model.spans, func(history *spanHistory) bool { return history.span.Equal(span) })
 	if index < 0 {
 		index, model.spans = len(model.spans), append(model.spans, &spanHistory{span: span})
+	}
+	if history := model.spans[index]; state.Descriptor.Generation > history.descriptor.GetGeneration() {
+		history.descriptor = state.Descriptor
 	}
 	if history := model.spans[index]; state.AppliedIndex > max(history.applied.index, model.initialIndex) {
 		history.applied = logPosition{state.AppliedTerm, state.AppliedIndex}
@@ -95,10 +101,11 @@ func (cluster *cluster) checkCopyCounts() {
 		for _, history := range writer.spans {
 			for _, owner := range model.shards {
 				key := owner.spans[0].span.Start
-				if !writer.sharesKeysWith(owner) || !history.span.ContainsKey(key) {
+				// The entries of a merge's target hold the earlier writes of its keys.
+				if !writer.sharesKeysWith(owner) || !history.span.ContainsKey(key) || model.hasMergeAfter(writer, key, history.descriptor, false) {
 					continue
 				}
-				if holders := model.listHolders(writer, history.applied, key); len(holders) < history.quorumSize {
+				if holders := model.listHolders(writer, history, key); len(holders) < history.quorumSize {
 					cluster.reportFailure(
 						"too few copies: the writes from key %q on, through entry %d of shard %d, are on nodes %v, expected %d nodes",
 						key, history.applied.index, writer.id, holders, history.quorumSize)
@@ -114,14 +121,18 @@ func (model *shardModel) sharesKeysWith(other *shardModel) bool {
 }
 
 // listHolders returns the nodes that durably hold the writes to key in the log of writer, through
-// position: in a copy of writer, or of a shard that was split off from it later.
-func (model *replicationModel) listHolders(writer *shardModel, position logPosition, key []byte) (holders []identity.NodeID) {
+// history.applied: in a copy of writer, or of a shard that was split off from it later.
+func (model *replicationModel) listHolders(writer *shardModel, history *spanHistory, key []byte) (holders []identity.NodeID) {
 	for _, held := range model.copies {
 		span := held.state.Checkpoint.Descriptor.GetKeySpan()
-		if !writer.sharesKeysWith(held.shard) || !span.ContainsKey(key) || slices.Contains(holders, held.node) {
+		hasKey := span.ContainsKey(key)
+		if held.state.Checkpoint.Descriptor.MergeGeneration < history.descriptor.MergeGeneration { // Only the log of writer can have the merge.
+			hasKey = held.shard == writer
+		}
+		if !writer.sharesKeysWith(held.shard) || !hasKey || slices.Contains(holders, held.node) {
 			continue
 		}
-		if held.shard == writer && held.synced.isAtOrAbove(position) || bytes.Compare(span.Start, writer.spans[0].span.Start) > 0 {
+		if held.shard == writer && held.synced.isAtOrAbove(history.applied) || bytes.Compare(span.Start, writer.spans[0].span.Start) > 0 {
 			holders = append(holders, held.node)
 		}
 	}

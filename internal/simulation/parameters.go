@@ -69,6 +69,11 @@ type parameters struct {
 	requestLifetime time.Duration
 	// exitDelay is how long a node keeps running after a fatal error.
 	exitDelay time.Duration
+	// mergeInterval is the mean time between an operator's merges and the splits that balance them, or zero.
+	mergeInterval       time.Duration
+	mergesAutomatically bool
+	// splitBytes replaces the default, unless it is zero.
+	splitBytes uint64
 	// replicationFactor replaces founderCount, unless it is zero.
 	replicationFactor int
 
@@ -129,6 +134,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	profile := drawProfile(random, options.Profile)
 	drawn.profile = profile.name
 	profile.configure(&drawn, random)
+	drawn.drawMerges(options.Seed)
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory

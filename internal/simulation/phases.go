@@ -15,6 +15,7 @@ func (cluster *cluster) runFaultPhase() {
 	cluster.scheduleRepeated(cluster.faultInterval, func() { cluster.injectFault(cluster.drawTarget()) })
 	cluster.scheduleRepeated(cluster.readBurstInterval, func() { cluster.sendReadBurst(cluster.drawKey()) })
 	cluster.scheduleOperatorAction()
+	cluster.scheduleMerges()
 	if cluster.silencesNewShards {
 		firstNewShard := identity.DirectoryShardID + 1 + identity.ShardID(cluster.shardCount)
 		cluster.dropReplicaMessages(cluster.loadDuration, firstNewShard, func(identity.NodeID) bool { return true })

@@ -28,6 +28,7 @@ var profiles = []profile{
 	{"elections", 10, configureElections},
 	{"splits", 7, configureSplits},
 	{"lagging-splits", 5, configureLaggingSplits},
+	{"merges", 6, configureMerges},
 	{"paused-leaders", 1, configurePausedLeaders},
 	{"damage", 6, configureDamage},
 	{"forgotten-removals", 1, configureForgottenRemovals},

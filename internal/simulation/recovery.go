@@ -131,7 +131,7 @@ func (cluster *cluster) findProblem() error {
 		return fmt.Errorf("the recovery that founded cluster %d is unfinished", id)
 	}
 	shards := cluster.listShards()
-	if expected := len(cluster.replication.shards); len(shards) < expected {
+	if expected := cluster.replication.countRemainingShards(); len(shards) < expected {
 		return fmt.Errorf("%d shards have a running replica, expected %d", len(shards), expected)
 	}
 	for _, shard := range shards {
@@ -139,7 +139,7 @@ func (cluster *cluster) findProblem() error {
 			return err
 		}
 	}
-	return nil
+	return cluster.findUnfinishedMerge()
 }
 
 func (shard *shardReplicas) findProblem() error {

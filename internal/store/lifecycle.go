@@ -33,6 +33,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened.SetShardLookup(store.hasShard)
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
 	local.state, local.replica, local.corruption = shardRunning, opened, corruptionState{}
 	store.requestCompaction(local)
@@ -44,14 +45,19 @@ func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, 
 	store.skippedSplits.RemoveKeys(local.getTreeSpec())
 	started.Start(incarnation, campaignDelay)
 	listener{store}.OnRouteChanged(started)
+	store.observeMerge(local)
+	store.RemoveIfReplaced(local.id)
 	if store.hasFailed { // A split or a snapshot was in flight at the failure.
 		store.options.Loop.Post(store.stopAllReplicas)
 	}
 }
 
-// startChildren starts the shards that parent has split off.
+// startChildren follows a change of the span of parent, and starts the shards that it has split off.
 func (store *Store) startChildren(parent *replica.Replica, children []*shard.Machine) {
 	parentShard := store.shardsByID[parent.GetShardID()]
+	if !parent.IsClosed() {
+		store.observeMerge(parentShard)
+	}
 	parentShard.span = parent.GetMachine().GetState().Descriptor.GetKeySpan()
 	parentShard.load.ClearSamples()
 	store.requestCompaction(parentShard)
@@ -125,8 +131,9 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 	})
 }
 
-// ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
+// ObserveDescriptor removes the local replica that descriptor proves to have left its shard, and those that it has replaced.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
+	store.RemoveReplacedShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
 	if local != nil && repair.ProvesRemoval(descriptor, local.replicaID) {
 		store.removeDepartedShard(local, descriptor)

@@ -21,7 +21,8 @@ type ReplicaInfo struct {
 	// GCThreshold is the lowest readable timestamp.
 	GCThreshold hlc.Timestamp
 	// Boundary may be nil.
-	Boundary *shardpb.Boundary
+	Boundary  *shardpb.Boundary
+	IsMerging bool
 }
 
 // Stats describes the store. Counters start with the process.
@@ -61,7 +62,7 @@ func (local *localShard) describeReplica() ReplicaInfo {
 	return ReplicaInfo{
 		GCThreshold: local.replica.GetState().GetReadThreshold(),
 		Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
-		Boundary: local.replica.GetState().Boundary,
+		Boundary: local.replica.GetState().Boundary, IsMerging: local.replica.IsMerging(),
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 const (
 	// rateSampleCount is the length of the moving average of a shard's request rate.
 	rateSampleCount = 5
+	// A shard's peak rate is known after peakSampleCount samples, and halves in peakHalfLife.
+	peakSampleCount = 8
+	peakHalfLife    = 5 * time.Minute
 	// An inherited rate counts as this many samples.
 	inheritedSampleCount = 2
 	// arrivalTimeout is how long an accepted leadership counts as load before it arrives.
@@ -26,13 +29,18 @@ const (
 
 // shardUsage is the measured load of one leadership.
 type shardUsage struct {
-	requestRate float64
+	requestRate, lastSample float64
 	// sampleCount is zero while requestRate is a guess.
-	sampleCount  int
-	requestCount uint64
-	measuredTime time.Duration
+	sampleCount int
+	// peakRate is the decaying maximum of requestRate over totalSampleCount samples.
+	peakRate         float64
+	totalSampleCount int
+	requestCount     uint64
+	measuredTime     time.Duration
 	// isExpected is true until the leadership arrives, which it should by measuredTime+arrivalTimeout.
 	isExpected bool
+	// nextOfferTime delays the next offer of the shard for a merge.
+	nextOfferTime time.Duration
 	// reported is what the service knows, or nil.
 	reported *directorypb.ShardUsage
 }
@@ -66,6 +74,20 @@ func (meter *Meter) isMeasured(shardID identity.ShardID) bool {
 	return usage != nil && usage.sampleCount > 0 && !usage.isExpected
 }
 
+// getPeakRate returns the shard's highest recent request rate.
+func (meter *Meter) getPeakRate(shardID identity.ShardID) (_ float64, isKnown bool) {
+	if usage := meter.shards[shardID]; usage != nil {
+		return usage.peakRate, usage.totalSampleCount >= peakSampleCount
+	}
+	return 0, false
+}
+
+// expectMerge adds the rate of a source to the peak of its measured target, before any sample shows it.
+func (meter *Meter) expectMerge(targetID identity.ShardID, sourceRate float64) {
+	usage := meter.shards[targetID]
+	usage.peakRate = max(usage.peakRate, usage.requestRate+sourceRate)
+}
+
 // Measure samples the leaders among replicas, and forgets the other shards unless their leadership is expected.
 func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 	now := meter.clock.GetMonotonicTime()
@@ -84,6 +106,8 @@ func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 			usage.sampleCount = min(usage.sampleCount+1, rateSampleCount)
 			sample := float64(replica.RequestCount-usage.requestCount) / elapsed.Seconds()
 			usage.requestRate += (sample - usage.requestRate) / float64(usage.sampleCount)
+			usage.peakRate = max(usage.requestRate, usage.peakRate*math.Exp2(-elapsed.Seconds()/peakHalfLife.Seconds()))
+			usage.totalSampleCount, usage.lastSample = usage.totalSampleCount+1, sample
 		}
 		usage.requestCount, usage.measuredTime, usage.isExpected = replica.RequestCount, now, false
 		meter.put(shardID, usage)
@@ -147,7 +171,9 @@ func (meter *Meter) TakeChanges(replicas []store.ReplicaInfo) (changes []*direct
 		usage := meter.shards[shardID]
 		if usage.reported == nil || hasChanged(float64(usage.reported.Bytes), float64(replica.Bytes), reportedByteChange) ||
 			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) {
-			usage.reported = &directorypb.ShardUsage{ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate)}
+			usage.reported = &directorypb.ShardUsage{
+				ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate),
+			}
 			changes = append(changes, usage.reported)
 		}
 	}

@@ -8,9 +8,11 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/requestsample"
 )
@@ -22,6 +24,8 @@ type Store interface {
 	FindSplitKey(id identity.ShardID, done func(key []byte))
 	GetLoadSplitKey(id identity.ShardID) []byte
 	Split(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, done func(*pb.Error))
+	DescribeReplica(id identity.ShardID) store.ReplicaInfo
+	SplitWithBoundary(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, boundary *shardpb.Boundary, done func(*pb.Error))
 	PrepareToLead(ids []identity.ShardID, done func())
 	TransferLeader(id identity.ShardID, node identity.NodeID) *pb.Error
 }
@@ -33,13 +37,19 @@ type Options struct {
 	SplitBytes uint64
 	// DisableBalancing turns off transfers, and the splits that only improve balance.
 	DisableBalancing bool
+	DisableMerges    bool
+	// BusyRequestRate is the node's rate as a leader below which no shard splits by load.
+	BusyRequestRate float64
 
 	Clock    env.Clock
 	Liveness *liveness.Monitor
 	Store    Store
+	Merger   Merger
 	Random   *rand.Rand
 	Logger   *slog.Logger
 
+	GetPhysicalTime   func() hlc.Timestamp
+	GetClusterVersion func() uint32
 	// CallService sends request to the directory's service, with retries. The response is never nil.
 	CallService func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse))
 	// CallAgent sends request once. The response is never nil.

@@ -31,6 +31,9 @@ var fleetMethods = guard.Methods{
 	pb.Fleet_SplitShard_FullMethodName: {
 		Level: security.LevelAdmin, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.CheapCallCount,
 	},
+	pb.Fleet_MergeShard_FullMethodName: {
+		Level: security.LevelAdmin, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.CheapCallCount,
+	},
 	pb.Fleet_PreSplit_FullMethodName: {
 		Level: security.LevelAdmin, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.CheapCallCount,
 	},
@@ -122,6 +125,13 @@ func (service *fleetService) SplitShard(ctx context.Context, request *pb.SplitSh
 	return backend.CallWithRolesCheck(ctx, service.server.Backend, pb.Fleet_SplitShard_FullMethodName,
 		func(rolesCheck *directory.Change, done func(*pb.FleetResponse, *pb.Error)) {
 			service.directory.SplitShardForUser(request.Key, rolesCheck, func(failure *pb.Error) { done(&pb.FleetResponse{}, failure) })
+		})
+}
+
+func (service *fleetService) MergeShard(ctx context.Context, request *pb.MergeShardRequest) (*pb.MergeShardResponse, error) {
+	return backend.CallWithRolesCheck(ctx, service.server.Backend, pb.Fleet_MergeShard_FullMethodName,
+		func(rolesCheck *directory.Change, done func(*pb.MergeShardResponse, *pb.Error)) {
+			service.directory.MergeShard(request.Source, rolesCheck, done)
 		})
 }
 

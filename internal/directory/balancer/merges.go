@@ -1,0 +1,119 @@
+package balancer
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/merge/mergepb"
+	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// Two shards merge only if the result could grow to splitMargin times its bytes and its peak request rate without a split.
+// A split leaves halves whose sum is above one of those limits, so neither undoes the other.
+const (
+	splitMargin = 2
+	// A source is copied, so it may have at most half of the bytes that the result may have.
+	sourceSizeMargin = 2 * splitMargin
+	// A source that needs idleRateMargin times its request rate to split joins a target of any rate.
+	idleRateMargin = 20
+	// loadSplitLifetime is how long a split by load lasts at least, whatever becomes of the leaders' measurements.
+	loadSplitLifetime = 10 * time.Minute
+	// An offer is repeated after conflictRetryInterval if it has met another change, and otherwise after offerInterval.
+	conflictRetryInterval = time.Second
+	offerInterval         = 10 * time.Second
+	maxOfferCount         = 16
+)
+
+// Merger runs merges.
+type Merger interface {
+	IsMerging(id identity.ShardID) bool
+	PlanBoundaryRemoval(id identity.ShardID, done func(splitKey []byte, isDue bool))
+	SendOffer(offer *mergepb.Offer, done func(*pb.Error))
+}
+
+// isTooLarge reports whether a shard with the replicas of descriptor would split by size at byteCount.
+func (balancer *Balancer) isTooLarge(byteCount uint64, descriptor *pb.ShardDescriptor) bool {
+	load := balancer.clusterLoad
+	return byteCount > balancer.options.SplitBytes || !balancer.options.DisableBalancing &&
+		placement.IsTooLargeToBalance(byteCount, load.GetMeanBytes(), int(load.GetNodeCount()), descriptor.CountVoters())
+}
+
+// offerMerges offers a shard to the one before it if it is small and quiet, or starts at a purged key.
+func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
+	now, offerCount := balancer.options.Clock.GetMonotonicTime(), 0
+	for _, index := range balancer.options.Random.Perm(len(shards)) { // Only maxOfferCount get a turn.
+		source := shards[index]
+		id := source.Descriptor.GetShardID()
+		usage := balancer.meter.shards[id]
+		if usage == nil || now < usage.nextOfferTime {
+			continue
+		}
+		offerIfSmall := func() {
+			if offerCount < maxOfferCount && balancer.isMergeCandidate(source) {
+				offerCount++
+				balancer.sendOffer(source, usage, mergepb.Reason_REASON_SIZE)
+			}
+		}
+		if source.Boundary.GetPurgeTimestamp() == 0 {
+			offerIfSmall()
+			continue
+		}
+		usage.nextOfferTime = now + offerInterval
+		balancer.options.Merger.PlanBoundaryRemoval(id, func(splitKey []byte, isDue bool) {
+			usage.nextOfferTime = 0
+			// Only a measured shard splits, which bounds the rate at which continuous trims move a boundary.
+			switch _, isMeasured := balancer.meter.getPeakRate(id); {
+			case !isDue:
+				offerIfSmall()
+			case splitKey == nil:
+				balancer.sendOffer(source, usage, mergepb.Reason_REASON_PURGED_BOUNDARY)
+			case isMeasured && source.Boundary.IsManual:
+				balancer.SplitShard(id, [][]byte{splitKey}, SplitByCommand, func([]identity.ShardID, *pb.Error) {})
+			case isMeasured:
+				balancer.SplitShard(id, [][]byte{splitKey}, splitByPurge, func([]identity.ShardID, *pb.Error) {})
+			}
+		})
+	}
+}
+
+func (balancer *Balancer) sendOffer(source store.ReplicaInfo, usage *shardUsage, reason mergepb.Reason) {
+	options, id := &balancer.options, source.Descriptor.GetShardID()
+	offer := &mergepb.Offer{Reason: reason, ShardId: uint64(id), Start: source.Descriptor.Start, Bytes: uint64(source.Bytes)}
+	offer.RequestRate = usage.peakRate
+	usage.nextOfferTime = options.Clock.GetMonotonicTime() + offerInterval
+	options.Merger.SendOffer(offer, func(failure *pb.Error) {
+		if failure.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT { // The jitter separates neighbors that have refused each other.
+			usage.nextOfferTime = options.Clock.GetMonotonicTime() + time.Duration(options.Random.Int64N(int64(2*conflictRetryInterval)))
+		}
+	})
+}
+
+func (balancer *Balancer) isMergeCandidate(source store.ReplicaInfo) bool {
+	id := source.Descriptor.GetShardID()
+	peakRate, isKnown := balancer.meter.getPeakRate(id)
+	return isKnown && len(source.Descriptor.Start) > 0 && !balancer.splitting[id] && !source.Boundary.GetIsManual() &&
+		hlc.Timestamp(source.Boundary.GetExpirationTimestamp()) <= balancer.options.GetPhysicalTime() &&
+		!balancer.isTooLarge(sourceSizeMargin*uint64(source.Bytes), source.Descriptor) && !balancer.isDivisible(splitMargin*peakRate)
+}
+
+// CheckMergeOffer reports why a source should not merge into targetID, which this node leads.
+func (balancer *Balancer) CheckMergeOffer(targetID identity.ShardID, offer *mergepb.Offer) *pb.Error {
+	if offer.Reason != mergepb.Reason_REASON_SIZE {
+		return nil
+	}
+	target := balancer.options.Store.DescribeReplica(targetID)
+	peakRate, isKnown := balancer.meter.getPeakRate(targetID)
+	switch byteCount, requestRate := uint64(target.Bytes)+offer.Bytes, peakRate+offer.RequestRate; {
+	case !isKnown || balancer.splitting[targetID]:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d is splitting, or its load is not measured yet", targetID)
+	case balancer.isTooLarge(splitMargin*byteCount, target.Descriptor),
+		balancer.isDivisible(splitMargin*requestRate) && balancer.isDivisible(idleRateMargin*offer.RequestRate):
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+			"shard %d would have %d bytes and %.0f requests per second, which is too close to a split", targetID, byteCount, requestRate)
+	}
+	balancer.meter.expectMerge(targetID, offer.RequestRate)
+	return nil
+}

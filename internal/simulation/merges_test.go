@@ -1,0 +1,226 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/merge/mergepb"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// sourceShard follows firstShard, and has keys 5 to 9.
+const sourceShard = firstShard + 1
+
+// runMergeScenario runs script once both data shards have logged a GC threshold.
+func runMergeScenario(t *testing.T, script func(*scenario)) {
+	runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+		scenario.runFor(2 * time.Second)
+		script(scenario)
+	})
+}
+
+func (scenario *scenario) listDataShards() (descriptors []*pb.ShardDescriptor) {
+	for _, listed := range scenario.listShards() {
+		if !listed.descriptor.GetShardID().IsSystem() {
+			descriptors = append(descriptors, listed.descriptor)
+		}
+	}
+	slices.SortFunc(descriptors, func(left, right *pb.ShardDescriptor) int { return bytes.Compare(left.Start, right.Start) })
+	return descriptors
+}
+
+func (scenario *scenario) tryMerge() *pb.Error {
+	source := scenario.listDataShards()[1]
+	return scenario.waitForCall(func(done func(*pb.Error)) {
+		scenario.runOnAnyNode(func(gateway *node.Node) {
+			gateway.Directory.MergeShard(source, nil, func(response *pb.MergeShardResponse, failure *pb.Error) {
+				assert.Empty(scenario.t, response.GetProgress())
+				done(failure)
+			})
+		})
+	})
+}
+
+// offerMerge makes one attempt to merge sourceShard.
+func (scenario *scenario) offerMerge() {
+	offer := &mergepb.Offer{Reason: mergepb.Reason_REASON_COMMAND, ShardId: uint64(sourceShard), Start: scenario.findShard(sourceShard).descriptor.Start}
+	scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.Merges.SendOffer(offer, func(*pb.Error) {}) })
+}
+
+func (scenario *scenario) runUntilMergePhase(id identity.ShardID, phase shardpb.Merge_Phase) {
+	scenario.requireCondition(func() bool {
+		return slices.ContainsFunc(scenario.listRunning(), func(holder *machine) bool {
+			local := holder.node.Store.FindReplica(id)
+			return local != nil && local.GetState().Merge.GetPhase() == phase
+		})
+	})
+}
+
+var mergePhases = map[string]func(*scenario){
+	"copying":  func(scenario *scenario) { scenario.runUntilMergePhase(firstShard, shard.MergeCopying) },
+	"frozen":   func(scenario *scenario) { scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen) },
+	"finished": func(scenario *scenario) { scenario.runUntilMergePhase(firstShard, shard.MergeFinished) },
+	"finish logged": func(scenario *scenario) {
+		scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen)
+		scenario.requireCondition(scenario.listVoters()[0].findReplica(firstShard).HasUnappliedChange)
+		scenario.runFor(time.Duration(scenario.random.Int64N(int64(2 * time.Millisecond))))
+	},
+}
+
+func TestMergeDelaysWritesAndCutoffsBriefly(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		scenario.putEveryKey()
+		scenario.offerMerge()
+		for deadline := scenario.getTime() + 5*time.Second; len(scenario.listDataShards()) > 1; {
+			for _, call := range []func(){
+				func() { scenario.putKey(9, 1) },
+				func() { require.Nil(scenario.t, scenario.tryWrite(scenario.makePuts(1, 9))) },
+				func() { scenario.requireCutoff(scenario.machines[0]) },
+			} {
+				startTime := scenario.getTime()
+				call()
+				require.Less(scenario.t, scenario.getTime()-startTime, 100*time.Millisecond)
+			}
+			require.Less(scenario.t, scenario.getTime(), deadline)
+		}
+	})
+}
+
+func TestMergeSurvivesTheLossOfALeaderInEachPhase(t *testing.T) {
+	for name, reachPhase := range mergePhases {
+		for _, victimIndex := range []int{0, 1} {
+			t.Run(fmt.Sprintf("%s, leader %d", name, victimIndex), func(t *testing.T) {
+				runMergeScenario(t, func(scenario *scenario) {
+					scenario.separateLeaders()
+					scenario.offerMerge()
+					reachPhase(scenario)
+					scenario.machines[victimIndex].powerOff(forever)
+					scenario.runFor(4 * time.Second)
+					scenario.putEveryKey()
+					require.Nil(scenario.t, scenario.tryScan())
+				})
+			})
+		}
+	}
+}
+
+// Three nodes lose power and two never return, so every shard needs the recovery. No acknowledged write is lost.
+func TestRecoveryInEachPhaseOfAMerge(t *testing.T) {
+	for name, reachPhase := range mergePhases {
+		t.Run(name, func(t *testing.T) {
+			runMergeScenario(t, func(scenario *scenario) {
+				scenario.putEveryKey()
+				scenario.purgeKeys(8, 9)
+				scenario.offerMerge()
+				reachPhase(scenario)
+				for position, index := range scenario.random.Perm(founderCount) {
+					scenario.machines[index].powerOff([]time.Duration{time.Millisecond, forever}[position/3])
+				}
+				scenario.runFor(time.Second)
+				scenario.recoverAmong(scenario.listRunning())
+				scenario.runFor(5 * time.Second)
+				require.NoError(scenario.t, scenario.findUnfinishedMerge())
+				gateway := scenario.listRunning()[0]
+				assert.True(scenario.t, scenario.hasRow(gateway, 9))
+				assert.False(scenario.t, scenario.hasRow(gateway, 8))
+				scenario.endFaults()
+				scenario.allowRecovery()
+			})
+		})
+	}
+}
+
+func TestShardsWithDifferentHoldsDoNotMerge(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		scenario.putEveryKey()
+		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+			scenario.createHold("source", scenario.findShard(sourceShard).descriptor.GetKeySpan(), 0, done)
+		}))
+		assert.Contains(scenario.t, scenario.tryMerge().GetMessage(), "different holds")
+	})
+}
+
+// The source's timestamps are ahead of every clock.
+func TestWriteAfterAMergeIsAboveTheSourcesTimestamp(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		ahead := scenario.moveShardAhead(scenario.separateLeaders(), 9, maxClockOffset*4/5)
+		require.Nil(scenario.t, scenario.tryMerge())
+		scenario.putKey(9, 1)
+		assert.Greater(scenario.t, scenario.history.acknowledged[len(scenario.history.acknowledged)-1].Commit, uint64(ahead))
+	})
+}
+
+func TestMergeWaitsForUnpublishedReceipts(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		scenario.putEveryKey()
+		scenario.purgeKeys(7, 8) // The nodes cache what a purge needs of the directory.
+		scenario.runFor(time.Second)
+		restore := scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if channel != transport.ChannelReplica {
+				return 0, false
+			}
+			id, term, _ := replica.InspectAppend(payload)
+			return 0, term != 0 && id.IsSystem()
+		})
+		scenario.purgeKeys(8, 9)
+		scenario.offerMerge()
+		scenario.runUntilMergePhase(firstShard, shard.MergeCancelled)
+		restore()
+		scenario.runFor(5 * time.Second)
+		require.Len(scenario.t, scenario.listDataShards(), 2)
+		require.Nil(scenario.t, scenario.tryMerge())
+	})
+}
+
+// A replica of the target misses a merge and a later split, whose child reaches its node by a snapshot.
+func TestLaggingTargetReplaysAMergeBesideALaterChild(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		scenario.putEveryKey()
+		late := scenario.listVoters()[4]
+		scenario.offerMerge()
+		scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen)
+		restore := scenario.world.AddInterceptor(func(_, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if channel != transport.ChannelReplica || to != late.id {
+				return 0, false
+			}
+			id, term, _ := replica.InspectAppend(payload)
+			return 0, term != 0 && id == firstShard
+		})
+		scenario.runUntilMergePhase(firstShard, shard.MergeFinished)
+		scenario.splitAt(7)
+		scenario.putEveryKey()
+		scenario.requireCondition(func() bool { return late.node.Store.FindReplicaByKey(makeKey(9), false) != nil })
+		child := late.node.Store.FindReplicaByKey(makeKey(9), false)
+		require.Zero(scenario.t, late.findReplica(firstShard).GetState().Descriptor.MergeGeneration)
+		restore()
+		scenario.requireCondition(func() bool { return scenario.findProblem() == nil })
+		assert.Same(scenario.t, child, late.node.Store.FindReplicaByKey(makeKey(9), false))
+	})
+}
+
+func TestOldDisksDoNotReviveAMergedSource(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		scenario.putEveryKey()
+		first, second := scenario.machines[0].copyDisk(), scenario.machines[1].copyDisk()
+		require.Nil(scenario.t, scenario.tryMerge())
+		scenario.purgeKeys(9, 10)
+		scenario.rebootOnBackup(scenario.machines[0], first)
+		scenario.rebootOnBackup(scenario.machines[1], second)
+		scenario.runFor(time.Second)
+		scenario.requireCondition(func() bool { return scenario.findProblem() == nil })
+		assert.Len(scenario.t, scenario.listDataShards(), 1)
+		assert.False(scenario.t, scenario.hasRow(scenario.machines[0], 9))
+	})
+}
