@@ -65,6 +65,24 @@ func TestNodeThatStaysDegradedIsReplacedAfterTheRepairDelay(t *testing.T) {
 	require.Greater(t, elapsed, shortRepairDelay)
 }
 
+func TestBriefSlownessMovesNothing(t *testing.T) {
+	const repairDelay = 2 * time.Minute
+	cluster := newTestCluster(t, 7, directory.Tuning{RepairDelay: repairDelay})
+	cluster.preSplit(21)
+	cluster.world.RunFor(70 * time.Second)
+	target, expectedCount := cluster.nodes[cluster.getDirectoryLeader().id%2], cluster.sumStats(getMoveCount)
+	for range 4 {
+		cluster.delayMessages(target)
+		cluster.world.RunFor(10 * time.Second)
+		require.True(t, target.Liveness.IsDegraded(target.id))
+		for _, to := range cluster.nodes {
+			cluster.world.SetLinkConditions(target.id, to.id, simenv.Conditions{Latency: simenv.Latency{Max: time.Millisecond}})
+		}
+		cluster.world.RunFor(50 * time.Second)
+	}
+	require.Equal(t, expectedCount, cluster.sumStats(getMoveCount))
+}
+
 func TestDistantZoneKeepsItsReplicas(t *testing.T) {
 	cluster, target := newRepairingCluster(t, 2*zoneCount)
 	cluster.delayMessages(target)
