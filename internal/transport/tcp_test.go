@@ -260,7 +260,7 @@ func TestPeerOfAnEarlierReleaseIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = connection.Write(append(encoded, 1))
 	require.NoError(t, err)
-	node.waitUntil("the refusal", func() bool { return node.log.containsText("protocol versions 1 and 6 cannot run together") })
+	node.waitUntil("the refusal", func() bool { return node.log.containsText("protocol versions 1 and 7 cannot run together") })
 }
 
 // startRawHandshake acts as node 2, up to the confirmation.

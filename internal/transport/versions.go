@@ -7,7 +7,7 @@ import "fmt"
 // older release, so the contents of messages follow the cluster version instead.
 const (
 	MinProtocolVersion = ProtocolVersion
-	ProtocolVersion    = 6
+	ProtocolVersion    = 7
 )
 
 // VersionRange is an inclusive range of peer protocol versions.

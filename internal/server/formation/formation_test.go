@@ -66,7 +66,7 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, err)
 	for expectedMessage, changed := range map[string][]byte{
 		"checksum mismatch": bytes.Replace(content, []byte(`"node_id": 7`), []byte(`"node_id": 3`), 1),
-		"format version 7":  bytes.Replace(content, []byte(`"format_version": 6`), []byte(`"format_version": 7`), 1),
+		"format version 8":  bytes.Replace(content, []byte(`"format_version": 7`), []byte(`"format_version": 8`), 1),
 		"unexpected end":    nil,
 	} {
 		require.NoError(t, os.WriteFile(path, changed, 0o600))
@@ -88,11 +88,23 @@ func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
 		for range 2 {
 			opened, err := openIdentity(directory)
 			require.NoError(t, err)
-			require.Equal(t, NodeIdentity{FormatVersion: 6, Token: "token", ClusterID: 5, NodeID: 7,
+			require.Equal(t, NodeIdentity{FormatVersion: 7, Token: "token", ClusterID: 5, NodeID: 7,
 				ReplicationFactor: 5, Founding: founding, Checksum: opened.Checksum}, opened)
 			content, err := os.ReadFile(filepath.Join(directory, IdentityFileName))
 			require.NoError(t, err)
-			require.Contains(t, string(content), `"format_version": 6`)
+			require.Contains(t, string(content), `"format_version": 7`)
 		}
 	}
+}
+
+func TestUpgradeKeepsAStoredReplicationFactor(t *testing.T) {
+	directory := t.TempDir()
+	founding, err := (&directorypb.Founding{Founders: slices.Repeat([]*directorypb.Founder{{}}, 3)}).MarshalVT()
+	require.NoError(t, err)
+	stored := NodeIdentity{FormatVersion: 6, Token: "token", ClusterID: 5, NodeID: 7, ReplicationFactor: 5, Founding: founding}
+	require.NoError(t, stored.write(directory))
+	opened, err := openIdentity(directory)
+	require.NoError(t, err)
+	require.Equal(t, identityFormatVersion, opened.FormatVersion)
+	require.Equal(t, stored.ReplicationFactor, opened.ReplicationFactor)
 }

@@ -25,7 +25,7 @@ const (
 	IdentityFileName = "IDENTITY"
 	// identityFormatVersion covers the whole directory: a release refuses a higher one before it opens any other file.
 	// Raising it prevents a rollback, so the formats after the baseline follow the cluster version instead: see docs/compatibility.md.
-	identityFormatVersion = 6
+	identityFormatVersion = 7
 )
 
 // NodeIdentity is the JSON content of the identity file.

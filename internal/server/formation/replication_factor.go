@@ -32,7 +32,7 @@ func upgradeIdentity(stored NodeIdentity, dataDirectory string) (NodeIdentity, e
 	if stored.FormatVersion == identityFormatVersion && !lacksFactor && !isConfirmed {
 		return stored, nil
 	}
-	if stored.ClusterID != 0 {
+	if lacksFactor || isConfirmed && stored.ClusterID != 0 {
 		stored.ReplicationFactor, err = stored.readMinVoterCount(dataDirectory)
 		if err != nil {
 			return stored, err
