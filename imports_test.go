@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/recovery"},
 	{"internal/shard", "internal/rpc", "internal/routing", "internal/security"},
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
-	{"internal/manifest", "internal/transport"},
+	{"internal/manifest", "internal/visibility", "internal/transport"},
 	{"internal/table", "internal/framed"},
 	{"internal/recipient", "internal/bootstrap", "internal/replica/raft"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},

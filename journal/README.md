@@ -64,6 +64,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Confirming leadership per node, and reading on the loop](per-node-confirmation.md)
 - [Reads that wait for prepared writes](reads-and-prepared-writes.md)
 - [Reads behind deletes](reads-behind-deletes.md)
+- [The visibility index](visibility-index.md)
 - [A cache of repeated scans](page-cache.md)
 - [Cold reads and fan-in](cold-reads.md)
 - [Multi-get, counts and usage](multi-get-and-usage.md)

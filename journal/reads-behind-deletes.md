@@ -1,5 +1,7 @@
 # Reads behind deletes
 
+The [visibility index](visibility-index.md) has since replaced these mechanisms, except for the placeholders and the work limit.
+
 ## Problem
 
 100,000 overlapping tombstones must not make reads 10 times slower. The [tombstone index](tombstone-index.md) made a lookup

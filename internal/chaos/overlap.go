@@ -243,7 +243,7 @@ func (run *overlap) measureReads(historicalTimestamp client.Timestamp) {
 	}
 	kinds = append(kinds, readKind{"new_leader_forward", client.ScanOptions{Limit: overlapPageRows}})
 	for position, kind := range kinds {
-		if position == len(kinds)-1 { // A new leader has no deletion vectors or summaries.
+		if position == len(kinds)-1 { // A new leader has served no scan.
 			run.transferLeaders(func(*pb.ShardDescriptor) *local.Node { return run.Cluster.Nodes[1] })
 		}
 		durations := make([][]time.Duration, len(run.shards))

@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/membudget"
 	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/table"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 const (
@@ -23,30 +21,22 @@ const (
 type bufferIndex struct {
 	chunks      chunkList
 	recordCount int
-	// minTimestamp is at most that of every indexed record.
-	minTimestamp hlc.Timestamp
 	// root is nil while the index is empty.
 	root *node
-	// vectorAccount counts the deletion vectors of the leaves.
-	vectorAccount membudget.Account
 }
 
 // node is a sorted array of records. In a leaf they are entries. In an inner node, record i is the
 // first entry of child i+1.
 type node struct {
-	// children is nil in a leaf. The pointers come first, so they are all that the garbage collector scans.
+	// children is nil in a leaf. It comes first, so it is all that the garbage collector scans.
 	children *[nodeCapacity + 1]*node
-	// vector may be set in a leaf. An insertion drops it.
-	vector *tombstone.DeletionVector
-	count  int32
+	count    int32
 	// prefixLength counts leading bytes that every key within the node's bounds shares.
 	prefixLength int32
 	// maxTimestamp is at least that of every entry under the node.
 	maxTimestamp hlc.Timestamp
-	// emptyIntervals are found by scans.
-	emptyIntervals table.EmptyIntervals
-	heads          [nodeCapacity]keyHead
-	records        [nodeCapacity]recordReference
+	heads        [nodeCapacity]keyHead
+	records      [nodeCapacity]recordReference
 }
 
 // nodeBounds names the separators on both sides of a node. A node at an edge of the tree lacks one.
@@ -112,11 +102,10 @@ func (index *bufferIndex) needsRebuild(recordCount int) bool {
 }
 
 // addRecords extends the index to references, of which it holds a prefix.
-func (index *bufferIndex) addRecords(chunks chunkList, references []recordReference, minTimestamp hlc.Timestamp) {
-	index.chunks, index.minTimestamp = chunks, minTimestamp
+func (index *bufferIndex) addRecords(chunks chunkList, references []recordReference) {
+	index.chunks = chunks
 	if index.needsRebuild(len(references)) {
 		index.root = index.buildTree(chunks.appendSorted(nil, references))
-		index.vectorAccount.SetBytes(0)
 	} else {
 		for group := range slices.Chunk(references[index.recordCount:], prefetchDistance) {
 			index.prefetchPaths(group)
@@ -155,10 +144,6 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 	}
 	for current, bounds := index.root, (nodeBounds{}); ; {
 		current.maxTimestamp = max(current.maxTimestamp, entry.Timestamp)
-		if current.vector != nil {
-			index.setVector(current, nil)
-		}
-		current.emptyIntervals.AddVersion(entry.Timestamp)
 		position, head := index.findEntry(current, &entry, 0)
 		if current.children == nil {
 			current.insertRecord(position, head, reference)
@@ -176,8 +161,7 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 func (index *bufferIndex) splitChild(parent *node, position int, parentBounds nodeBounds) {
 	const middle = nodeCapacity / 2
 	left := parent.children[position]
-	right, firstMoved := &node{prefixLength: left.prefixLength, maxTimestamp: left.maxTimestamp, emptyIntervals: left.emptyIntervals}, middle
-	index.setVector(left, nil)
+	right, firstMoved := &node{prefixLength: left.prefixLength, maxTimestamp: left.maxTimestamp}, middle
 	if left.children != nil {
 		firstMoved++
 		right.children = new([nodeCapacity + 1]*node)

@@ -35,7 +35,7 @@ func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp
 	checkpoint.added = slices.Clip(tree.unpublished)
 	tree.updateView(func(next *View) {
 		if !tree.active.isEmpty() {
-			tree.active = tree.engine.newWriteBuffer()
+			tree.active = &writeBuffer{}
 			next.buffers = append(slices.Clip(next.buffers), tree.active)
 		}
 		checkpoint.buffers, checkpoint.tombstones = next.buffers[:len(next.buffers)-1], next.tombstones

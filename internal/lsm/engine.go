@@ -34,7 +34,7 @@ var (
 
 const (
 	defaultBlockCacheBytes = 8 << 20
-	defaultScanCacheBytes  = 64 << 20
+	defaultVisibilityBytes = 64 << 20
 	defaultMaxOpenFiles    = 4096
 )
 
@@ -53,8 +53,11 @@ type Options struct {
 	DefersRemoval bool
 	// SuspectTableNumbers makes Open verify every block of the trees that include one of those tables.
 	SuspectTableNumbers []uint64
-	// ScanCacheBytes bounds the deletion vectors, empty intervals and span summaries of all trees.
-	ScanCacheBytes int64
+	// VisibilityBytes bounds the visibility indexes of all trees, which take their memory from the block cache.
+	VisibilityBytes int64
+	// SubmitTask runs an update of a visibility index in the background, and must not block. Without it, the
+	// call that makes an update necessary runs it.
+	SubmitTask func(task func())
 	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
 	PageWorkLimit int
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
@@ -71,12 +74,12 @@ type Options struct {
 // Engine owns the trees of one node. It is safe for concurrent use, but the calls that create,
 // replace or remove the tree of one shard must not overlap.
 type Engine struct {
-	options    Options
-	manifest   *manifest.Manifest
-	tables     *table.Store
-	files      fileSet
-	kept       keptFiles
-	scanBudget *membudget.Budget
+	options          Options
+	manifest         *manifest.Manifest
+	tables           *table.Store
+	files            fileSet
+	kept             keptFiles
+	visibilityBudget *membudget.Budget
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
 
@@ -87,7 +90,7 @@ type Engine struct {
 	bufferBytes                                                         atomic.Int64
 	flushedBytes, compactedBytes                                        atomic.Int64
 	checkpointCount, compactionCount, copiedBlockCount, reusedFileCount atomic.Int64
-	limitedPageCount, summaryCount                                      atomic.Int64
+	limitedPageCount, indexedPageCount, indexingWork                    atomic.Int64
 }
 
 // TreeSpec identifies a tree and gives the metadata of its next checkpoint. The engine retains its slices.
@@ -135,8 +138,12 @@ func Open(options Options) (*Engine, []Recovered, error) {
 		drawSalt = options.Random.Uint64
 	}
 	options.PageWorkLimit = cmp.Or(options.PageWorkLimit, defaultPageWorkLimit)
+	options.VisibilityBytes = cmp.Or(options.VisibilityBytes, defaultVisibilityBytes)
+	if options.SubmitTask == nil {
+		options.SubmitTask = func(task func()) { task() }
+	}
 	engine := &Engine{options: options, tableSalt: drawSalt(), trees: map[identity.ShardID]*Tree{}}
-	engine.scanBudget = membudget.New(cmp.Or(options.ScanCacheBytes, defaultScanCacheBytes))
+	engine.visibilityBudget = membudget.New(options.VisibilityBytes)
 	if err := engine.listFiles(); err != nil {
 		return nil, nil, err
 	}
@@ -147,7 +154,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	}
 	engine.manifest.SetMetadataInspector(options.InspectMetadata)
 	engine.tables = table.NewStore(table.Options{
-		FS: options.FS, Directory: options.Directory, ScanBudget: engine.scanBudget,
+		FS: options.FS, Directory: options.Directory,
 		BlockCacheBytes: cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes),
 		MaxOpenFiles:    cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles),
 	})
@@ -390,10 +397,12 @@ type EngineStats struct {
 	CopiedBlockCount int64
 	// ReusedFileCount counts the tables that overwrote an obsolete one.
 	ReusedFileCount int64
-	// ScanCacheBytes is the memory that Options.ScanCacheBytes bounds.
-	ScanCacheBytes int64
-	// LimitedPageCount counts the pages that ended at the work limit, and SummaryCount those that recorded a span summary.
-	LimitedPageCount, SummaryCount int64
+	// VisibilityBytes is the memory that Options.VisibilityBytes bounds.
+	VisibilityBytes int64
+	// LimitedPageCount counts the pages that ended at the work limit, and IndexedPageCount those that used a visibility index.
+	LimitedPageCount, IndexedPageCount int64
+	// IndexingWork is the work of updating visibility indexes, in steps of a merge.
+	IndexingWork int64
 }
 
 // GetBufferBytes returns EngineStats.BufferBytes. It is one atomic load.
@@ -405,8 +414,9 @@ func (engine *Engine) GetStats() EngineStats {
 		Stats: engine.tables.GetStats(), BufferBytes: engine.bufferBytes.Load(),
 		FlushedBytes: engine.flushedBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
 		CheckpointCount: engine.checkpointCount.Load(), CompactionCount: engine.compactionCount.Load(), CopiedBlockCount: engine.copiedBlockCount.Load(),
-		ReusedFileCount: engine.reusedFileCount.Load(), ScanCacheBytes: engine.scanBudget.GetUsedBytes(),
-		LimitedPageCount: engine.limitedPageCount.Load(), SummaryCount: engine.summaryCount.Load(),
+		ReusedFileCount: engine.reusedFileCount.Load(), VisibilityBytes: engine.visibilityBudget.GetUsedBytes(),
+		LimitedPageCount: engine.limitedPageCount.Load(), IndexedPageCount: engine.indexedPageCount.Load(),
+		IndexingWork: engine.indexingWork.Load(),
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()

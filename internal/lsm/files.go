@@ -20,6 +20,8 @@ type tableFile struct {
 	// Table is nil while the file is being written, and if it is corrupt.
 	*table.Table
 	number table.Number
+	// hasRewrittenVersions is set if the merge that wrote the file has moved a loaded version to its origin.
+	hasRewrittenVersions bool
 
 	// fileSet.mutex guards these fields.
 	referenceCount int
@@ -237,6 +239,9 @@ func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func(
 	}
 	if err = errors.Join(filter.close(), err); err != nil {
 		return nil, err
+	}
+	if builder.file != nil {
+		builder.file.hasRewrittenVersions = filter.rewritten.Timestamp != 0
 	}
 	return builder.finishTable()
 }

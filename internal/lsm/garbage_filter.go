@@ -18,7 +18,8 @@ type garbageFilter struct {
 	// was not loaded. A tombstone can hide a loaded version and not the point delete below it.
 	key                         []byte
 	shadowsPuts, shadowsDeletes bool
-	rewritten                   table.Entry
+	// rewritten is the last loaded version that became an ordinary one, if any.
+	rewritten table.Entry
 }
 
 // openGarbageFilter uses input.timestamp as the threshold, and deleteThreshold is at most that. otherTables are the

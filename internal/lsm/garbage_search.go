@@ -94,7 +94,8 @@ func (search *garbageSearch) findOverwrites() {
 		// A put at or below the watermark shadows nothing. Every point delete that the merge drops is looked up.
 		source := search.openWalker(live.file)
 		checkedThrough := min(search.base.getErasedThrough(), live.file.GetGarbageTimestamp(search.base.deleteThreshold).Add(-1))
-		if source.cursor.SkipHidden(keyspan.Span{}, checkedThrough); !isDecided(source) && source.nextEntry() != nil {
+		source.cursor.SkipThrough(checkedThrough)
+		if !isDecided(source) && source.nextEntry() != nil {
 			sources = append(sources, source)
 		}
 	}

@@ -27,16 +27,6 @@ const (
 	stopAtWorkLimit
 )
 
-// visitedRows describes the rows that a scan has visited.
-type visitedRows struct {
-	rowCount, byteCount int
-	lastKey             []byte
-}
-
-func (rows *visitedRows) addRow(key, value []byte) {
-	rows.rowCount, rows.byteCount, rows.lastKey = rows.rowCount+1, rows.byteCount+len(key)+len(value), key
-}
-
 // rowSelection says which of the keys' newest versions are visited.
 type rowSelection struct {
 	// Those with an origin at or below writtenAfter are omitted.
@@ -45,9 +35,9 @@ type rowSelection struct {
 	includesDeletes bool
 }
 
-// visitRows visits each row once it has met all versions of its key, and adds it to visited. At a limit, it returns
-// the first key that it has not visited.
-func (merger *merger) visitRows(selection rowSelection, workLimit int, visited *visitedRows, visit RowVisitor) (key []byte, _ stopReason) {
+// visitRows visits each row once it has met all versions of its key. At a limit, it returns
+// the first key that it has not visited, and for stopByVisitor the last one that it has.
+func (merger *merger) visitRows(selection rowSelection, workLimit int, visit RowVisitor) (key []byte, _ stopReason) {
 	var origin hlc.Timestamp // That of the key's newest version so far, or zero.
 	var value []byte
 	filter, hasRow, versionCount := &merger.filter, false, 0
@@ -56,8 +46,8 @@ func (merger *merger) visitRows(selection rowSelection, workLimit int, visited *
 		if entry == nil || versionCount == 0 || !bytes.Equal(entry.Key, key) {
 			if hasRow && merger.err == nil {
 				filter.ExcessWork = max(0, filter.ExcessWork-workPerRow-len(value)/table.BytesPerWork)
-				if visited.addRow(key, value); !visit(key, value, origin) {
-					return nil, stopByVisitor
+				if !visit(key, value, origin) {
+					return key, stopByVisitor
 				}
 			}
 			if entry == nil {

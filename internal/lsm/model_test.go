@@ -86,7 +86,7 @@ func (model *model) openEngine() (recovered []Recovered) {
 	var err error
 	model.engine, recovered, err = Open(Options{
 		FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3,
-		PageWorkLimit: 1 << model.random.IntN(12), ScanCacheBytes: 1 << (10 + model.random.IntN(10)),
+		PageWorkLimit: 1 << model.random.IntN(12), VisibilityBytes: 1 << (10 + model.random.IntN(10)),
 	})
 	require.NoError(model.t, err)
 	return recovered

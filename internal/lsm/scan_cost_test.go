@@ -1,10 +1,11 @@
 package lsm
 
 import (
-	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -71,7 +72,7 @@ func runWithEachLayout(t *testing.T, addRows func(*fixture), test func(t *testin
 
 func TestFirstScanEndsAtTheWorkLimitAndLaterOnesDoNot(t *testing.T) {
 	for name, addRows := range map[string]func(*fixture){
-		"point deletes": (*fixture).addPointDeletes, "hidden rows": (*fixture).addHiddenRows, "later rows": (*fixture).addLaterRows,
+		"point deletes": (*fixture).addPointDeletes, "later rows": (*fixture).addLaterRows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachLayout(t, addRows, func(t *testing.T, shard *fixture, isReverse bool) {
@@ -85,18 +86,29 @@ func TestFirstScanEndsAtTheWorkLimitAndLaterOnesDoNot(t *testing.T) {
 	}
 }
 
-func TestEmptyIntervalsServeAScanWithoutSummaries(t *testing.T) {
+func TestTombstonesAreIndexedBeforeTheFirstScan(t *testing.T) {
 	runWithEachLayout(t, (*fixture).addHiddenRows, func(t *testing.T, shard *fixture, isReverse bool) {
-		shard.countPages(isReverse)
-		shard.summaries.removeAllSummaries()
-		expected := shard.engine.GetStats().SummaryCount
 		require.Equal(t, 1, shard.countPages(isReverse))
-		require.Equal(t, expected, shard.engine.GetStats().SummaryCount, "the scan was expensive enough to record a summary")
+		expectedWork := shard.engine.GetStats().IndexingWork
+		shard.publishCheckpoint(0)
+		shard.compactTables()
+		require.Equal(t, 1, shard.countPages(isReverse))
+		require.Equal(t, expectedWork, shard.engine.GetStats().IndexingWork)
+	})
+}
+
+func TestScanOfHiddenRowsEndsAtTheWorkLimitWithoutAnIndex(t *testing.T) {
+	addRows := func(shard *fixture) {
+		shard.engine.options.SubmitTask = func(func()) {}
+		shard.addHiddenRows()
+	}
+	runWithEachLayout(t, addRows, func(t *testing.T, shard *fixture, isReverse bool) {
+		require.GreaterOrEqual(t, shard.countPages(isReverse), 3)
 	})
 }
 
 func TestPageReadsNothingFarBehindItsLastRow(t *testing.T) {
-	shard := newFixture(t)
+	shard := newFixtureWithOptions(t, Options{SubmitTask: func(func()) {}})
 	shard.addHiddenRows()
 	shard.publishCheckpoint(0)
 	shard.putKeys(3, "m000500a")
@@ -126,43 +138,30 @@ func TestReadsSeekPastTheVersionsOfAKey(t *testing.T) {
 	require.Less(t, shard.engine.GetStats().CacheMissCount, int64(40))
 }
 
-func TestScanCachesShareOneBudget(t *testing.T) {
-	const budgetBytes = 64 << 10
+func TestVisibilityIndexStaysWithinItsBudget(t *testing.T) {
+	const budgetBytes = 8 << 10
 	for _, isFlushed := range []bool{false, true} {
 		for _, limitBytes := range []int64{budgetBytes, 1 << 30} {
-			shard := newFixtureWithOptions(t, Options{ScanCacheBytes: limitBytes})
+			shard := newFixtureWithOptions(t, Options{VisibilityBytes: limitBytes})
 			shard.putKeys(1, "a", "z")
 			if shard.addHiddenRows(); isFlushed {
 				shard.publishCheckpoint(0)
 			}
 			shard.countPages(false)
-			if usedBytes := shard.engine.GetStats().ScanCacheBytes; limitBytes == budgetBytes {
+			if usedBytes := shard.engine.GetStats().VisibilityBytes; limitBytes == budgetBytes {
 				require.LessOrEqual(t, usedBytes, limitBytes)
 			} else {
-				require.Greater(t, usedBytes, int64(8*skippedRowCount))
+				require.Greater(t, usedBytes, int64(budgetBytes))
 			}
 			shard.publishCheckpoint(4)
 			shard.compactTables()
-			require.Zero(t, shard.engine.GetStats().ScanCacheBytes, "the caches outlive their tables, buffers or timestamps")
+			require.Zero(t, shard.engine.GetStats().VisibilityBytes, "the index outlives its versions")
 		}
 	}
 }
 
-func (shard *fixture) isInSummary(value string) bool {
-	if generations := shard.summaries.generations.Load(); generations != nil {
-		for _, list := range generations {
-			for _, summary := range list {
-				if bytes.Contains(summary.rows.records, []byte(value)) {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-func TestSummaryKeepsNoRowThatMayBeErased(t *testing.T) {
-	for name, releaseRow := range map[string]func(*fixture){
+func TestIndexKeepsNoKeyThatMayBeErased(t *testing.T) {
+	for name, releaseKeys := range map[string]func(*fixture){
 		"GC threshold": func(shard *fixture) { shard.publishCheckpoint(5) },
 		"split":        func(shard *fixture) { shard.splitAt("y", 0) },
 		"close":        func(shard *fixture) { shard.Close() },
@@ -171,13 +170,93 @@ func TestSummaryKeepsNoRowThatMayBeErased(t *testing.T) {
 		shard.putKeys(1, "a", "z")
 		shard.addPointDeletes()
 		shard.countPages(false)
-		require.True(t, shard.isInSummary("z@1"))
+		require.Positive(t, shard.engine.GetStats().VisibilityBytes)
 		shard.deleteRange("z", "", 4)
-		outdated := shard.AcquireView()
-		releaseRow(shard)
-		_, err := scanRows(outdated, keyspan.Span{}, 3, false, 0)
-		require.NoError(t, err)
-		outdated.Release()
-		require.False(t, shard.isInSummary("z@1"), name)
+		releaseKeys(shard)
+		require.Zero(t, shard.engine.GetStats().VisibilityBytes, name)
 	}
+}
+
+// countPagesForRows reads rowCount rows from start on. Each page but the last costs Options.PageWorkLimit.
+func (shard *fixture) countPagesForRows(start []byte, writtenAfter, readTimestamp hlc.Timestamp, rowCount int) (pageCount int) {
+	for span := (&keyspan.Span{Start: start}); span != nil; pageCount++ {
+		var err error
+		span, err = shard.peekView().ScanRecentPage(*span, writtenAfter, readTimestamp, false, func(_, _ []byte, _ hlc.Timestamp) bool {
+			rowCount--
+			return rowCount > 0
+		})
+		require.NoError(shard.t, err)
+	}
+	require.Zero(shard.t, rowCount)
+	return pageCount
+}
+
+func TestRepeatedScansStayCheapWhenTheHistoryExceedsTheIndexBudget(t *testing.T) {
+	const liveRowCount, hiddenPerLiveRow, scanCount, rowsPerScan = 40, 1000, 50, 10
+	countPages := func(cacheBytes int64) (pageCount int) {
+		shard := newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit, VisibilityBytes: cacheBytes})
+		var batch []tombstone.Tombstone
+		for row := range liveRowCount * hiddenPerLiveRow {
+			key := string(makeSkippedKey(row))
+			if shard.putKeys(1, key); row%hiddenPerLiveRow != hiddenPerLiveRow-1 {
+				batch = append(batch, makeTombstone(key, key+"\x00", 1, 2))
+			}
+		}
+		shard.AddTombstones(batch)
+		shard.publishCheckpoint(0)
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 5 { // The earlier rounds fill the cache.
+			pageCount = 0
+			for range scanCount {
+				start := makeSkippedKey(random.IntN((liveRowCount - rowsPerScan) * hiddenPerLiveRow))
+				pageCount += shard.countPagesForRows(start, 0, 3, rowsPerScan)
+			}
+		}
+		return pageCount
+	}
+	require.Equal(t, scanCount, countPages(1<<30))
+	assert.Less(t, countPages(160<<10), scanCount*3/2)
+}
+
+func TestScanWithWrittenAfterPaysForPointDeletesOnce(t *testing.T) {
+	shard := newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit})
+	shard.addPointDeletes()
+	shard.putKeys(2, "z")
+	shard.publishCheckpoint(0)
+	require.Greater(t, shard.countPagesForRows(nil, 1, 3, 1), 1)
+	assert.Equal(t, 1, shard.countPagesForRows(nil, 1, 3, 1))
+}
+
+// Without the tombstones, each of these scans reads one table block, and one page.
+func TestFirstScanBehindManyTombstonesIsCheap(t *testing.T) {
+	shard := newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit})
+	shard.addHiddenRows()
+	shard.putKeys(1, "z")
+	shard.publishCheckpoint(0)
+	shard.countPagesForRows(nil, 0, 3, 1)
+	require.Equal(t, 1, shard.countPagesForRows(nil, 0, 3, 1))
+	shard.restartEngine()
+	assert.Equal(t, 1, shard.countPagesForRows(nil, 0, 3, 1))
+}
+
+// Each row is hidden soon after its write, so every block mixes hidden versions with later ones.
+func TestScansAtVaryingTimestampsBehindManyTombstonesAreCheap(t *testing.T) {
+	const scanCount, lastTimestamp = 20, 3*skippedRowCount + 3
+	shard := newFixtureWithOptions(t, Options{PageWorkLimit: 1024})
+	var batch []tombstone.Tombstone
+	for index, row := range rand.New(rand.NewPCG(1, 1)).Perm(skippedRowCount) {
+		key, timestamp := string(makeSkippedKey(row)), hlc.Timestamp(3*index+3)
+		shard.putKeys(timestamp, key)
+		batch = append(batch, makeTombstone(key, key+"\x00", timestamp, timestamp+1))
+	}
+	shard.AddTombstones(batch)
+	shard.putKeys(1, "z")
+	shard.publishCheckpoint(0)
+	shard.countPagesForRows(nil, 0, lastTimestamp, 1)
+	require.Equal(t, 1, shard.countPagesForRows(nil, 0, lastTimestamp, 1))
+	pageCount := 0
+	for index := range hlc.Timestamp(scanCount) {
+		pageCount += shard.countPagesForRows(nil, 0, lastTimestamp-1-3000*index, 1)
+	}
+	assert.Equal(t, scanCount, pageCount)
 }

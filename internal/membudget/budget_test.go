@@ -14,7 +14,7 @@ func TestUnusedAccountsAreEvictedFirst(t *testing.T) {
 			evicted = append(evicted, index)
 			accounts[index].SetBytes(0)
 		})
-		accounts[index].AddBytes(10)
+		accounts[index].SetBytes(10)
 	}
 	accounts[0].MarkUsed()
 	budget.EvictExcess()
@@ -22,12 +22,11 @@ func TestUnusedAccountsAreEvictedFirst(t *testing.T) {
 	require.EqualValues(t, 20, budget.GetUsedBytes())
 }
 
-func TestBudgetDoesNotRetainAClosedAccount(t *testing.T) {
+func TestBudgetDoesNotRetainAnEmptyAccount(t *testing.T) {
 	budget, account := New(25), new(Account)
 	account.JoinBudget(budget, nil)
-	account.AddBytes(10)
-	account.Close()
-	account.AddBytes(10)
+	account.SetBytes(10)
+	require.EqualValues(t, -10, account.SetBytes(0))
 	require.Zero(t, budget.GetUsedBytes())
 	require.Zero(t, budget.accounts.Len())
 }

@@ -13,7 +13,7 @@ func TestFullBudgetsLeaveSpaceForGarbage(t *testing.T) {
 	const unbudgetedBytes = 35 << 20
 	for memoryBytes := int64(128 << 20); memoryBytes < 1<<40; memoryBytes += memoryBytes / 8 {
 		budgets := store.DivideMemory(GetStoreMemoryBytes(memoryBytes))
-		usedBytes := unbudgetedBytes + memoryBytes/budgetShare + budgets.BlockCacheBytes + budgets.ScanCacheBytes +
+		usedBytes := unbudgetedBytes + memoryBytes/budgetShare + budgets.BlockCacheBytes +
 			budgets.PageCacheBytes + budgets.WriteBufferBytes + budgets.EntryCacheBytes + budgets.ProposalBytes
 		require.Less(t, usedBytes, getRuntimeLimit(memoryBytes)*5/6, "memoryBytes is %d", memoryBytes)
 	}

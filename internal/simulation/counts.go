@@ -60,7 +60,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"merge: cancelled":                          process.Directory.Merges.GetStats().CancelledCount,
 		"store: checkpoints":                        store.Replicas.Checkpoints,
 		"store: pages at the work limit":            uint64(store.Engine.LimitedPageCount),
-		"store: span summaries recorded":            uint64(store.Engine.SummaryCount),
+		"store: pages through a visibility index":   uint64(store.Engine.IndexedPageCount),
 		"store: compactions":                        uint64(store.Engine.CompactionCount),
 		"store: snapshots installed":                store.InstalledSnapshots,
 		"store: replicas removed":                   store.RemovedReplicas,

@@ -16,9 +16,9 @@ const crossShardOperationBytes = 1 << 10
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
-	// ScanCacheBytes and PageWorkLimit are those of lsm.Options.
-	ScanCacheBytes int64
-	PageWorkLimit  int
+	// VisibilityBytes and PageWorkLimit are those of lsm.Options.
+	VisibilityBytes int64
+	PageWorkLimit   int
 	// WriteBufferBytes bounds the write buffers, including those being flushed.
 	WriteBufferBytes int64
 	EntryCacheBytes  int64
@@ -53,10 +53,11 @@ type Budgets struct {
 // requests, messages and garbage. The write buffers and the log have an upper bound, because a
 // restart replays them.
 func DivideMemory(memoryBytes int64) Budgets {
-	writeBufferBytes, scanCacheBytes := min(memoryBytes/4, 1<<30), memoryBytes/100
+	writeBufferBytes := min(memoryBytes/4, 1<<30)
+	blockCacheBytes := memoryBytes*2/5 - writeBufferBytes
 	return Budgets{
-		BlockCacheBytes:        memoryBytes*2/5 - writeBufferBytes - scanCacheBytes,
-		ScanCacheBytes:         scanCacheBytes,
+		BlockCacheBytes:        blockCacheBytes,
+		VisibilityBytes:        blockCacheBytes / 3,
 		PageCacheBytes:         memoryBytes / 20,
 		WriteBufferBytes:       writeBufferBytes,
 		EntryCacheBytes:        min(memoryBytes/16, 256<<20),

@@ -1,6 +1,8 @@
 package tombstone
 
 import (
+	"sort"
+
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -19,4 +21,37 @@ func (index *Index) HasCommitIn(span keyspan.Span, since, through hlc.Timestamp)
 		}
 	}
 	return false
+}
+
+// GetLastCommit returns the highest commit timestamp, or zero for the empty index.
+func (index *Index) GetLastCommit() (highest hlc.Timestamp) {
+	for _, level := range index.getLevels() {
+		if level != nil {
+			highest = max(highest, level.getLastCommit())
+		}
+	}
+	return highest
+}
+
+// CountAfter returns the number of tombstones with a commit timestamp above committedAfter, in logarithmic time.
+func (index *Index) CountAfter(committedAfter hlc.Timestamp) (count int) {
+	for _, level := range index.getLevels() {
+		if level != nil && level.getLastCommit() > committedAfter {
+			records := level.records
+			count += len(records) - sort.Search(len(records), func(position int) bool { return records[position].commit > committedAfter })
+		}
+	}
+	return count
+}
+
+// SampleSpans passes the spans of about sampleCount tombstones to visit, each with the number that it represents. They alias the index.
+func (index *Index) SampleSpans(sampleCount int, visit func(span keyspan.Span, weight int)) {
+	const multiplier = 2654435761 // It keeps the choice from aliasing with periodic deletes.
+	stratumSize := 1 + index.GetCount()/sampleCount
+	for _, level := range index.getLevels() {
+		for start := 0; level != nil && start < len(level.records); start += stratumSize {
+			weight := min(stratumSize, len(level.records)-start)
+			visit(level.getTombstone(&level.records[start+(start*multiplier>>16)%weight]).Span, weight)
+		}
+	}
 }

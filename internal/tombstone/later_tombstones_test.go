@@ -14,9 +14,7 @@ import (
 // loadedVersions holds one version for each key of makeNumberedKey.
 type loadedVersions []struct{ origin, commit hlc.Timestamp }
 
-func (versions loadedVersions) GetVersionCount() int { return len(versions) }
-
-func (versions loadedVersions) GetVersion(position int) (key []byte, origin, commit hlc.Timestamp) {
+func (versions loadedVersions) getVersion(position int) (key []byte, origin, commit hlc.Timestamp) {
 	return makeNumberedKey(position), versions[position].origin, versions[position].commit
 }
 
@@ -30,7 +28,6 @@ func TestOnlyLaterTombstonesHideLoadedVersions(t *testing.T) {
 			versions[position].origin = drawTimestamp(versions[position].commit)
 		}
 		var index *Index
-		var vector *DeletionVector
 		hiddenFrom := slices.Repeat([]hlc.Timestamp{hlc.MaxTimestamp}, versionCount)
 		for range 30 {
 			for range 25 {
@@ -44,12 +41,11 @@ func TestOnlyLaterTombstonesHideLoadedVersions(t *testing.T) {
 					}
 				}
 			}
-			vector = index.UpdateVector(vector, versions)
-			require.Equal(t, hiddenFrom, vector.HiddenFrom)
 			readTimestamp := drawTimestamp(maxTimestamp + 1)
-			cursor := index.NewCursor(readTimestamp)
+			cursor, hiding := index.NewCursor(readTimestamp), index.NewHidingCursor(0)
 			for position, expected := range hiddenFrom {
-				key, origin, commit := versions.GetVersion(position)
+				key, origin, commit := versions.getVersion(position)
+				require.Equal(t, expected, hiding.FindHidingCommit(key, origin, commit))
 				if expected > readTimestamp {
 					expected = 0
 				}

@@ -21,7 +21,7 @@
 | [Two old disks serve if one is a copy of the first learner](learner-copy-votes.md) | fixed |
 | [The copy that a moved sole node left behind serves after its cluster has grown](left-behind-copy-serves.md) | fixed |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](local-long-list.md) | fixed |
-| [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](overlap-read-latency.md) | open |
+| [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](overlap-read-latency.md) | fixed |
 | [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |

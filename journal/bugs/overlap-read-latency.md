@@ -1,6 +1,6 @@
 # Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower
 
-State: open
+State: fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of storage measured it on real processes.
 
@@ -27,7 +27,7 @@ code that decides which rows a scan omits.
 with a visible row in the gap has the same index record as a block without one. A correct scan must read both, unless something has read them before.
 Building the vectors in the background was rejected on paper: every replica would read its tables after each start, into a cache of 1% of its memory, and a scan soon after the start would still wait.
 
-**What is left:** The first scan needs stored deletion vectors, and varying timestamps need an index of each subtree's visible intervals.
+**Fix:** Every replica keeps a [visibility index](../visibility-index.md) of the spans with many tombstones. Limiting it to those removed the objection to building it at each start.
 
 **Test:** `TestFirstScanBehindManyTombstonesIsCheap` and `TestScansAtVaryingTimestampsBehindManyTombstonesAreCheap` in `internal/lsm`, which
 count work.

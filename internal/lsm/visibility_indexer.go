@@ -1,0 +1,210 @@
+package lsm
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/membudget"
+	"github.com/wilvane/tidemark/internal/tombstone"
+	"github.com/wilvane/tidemark/internal/visibility"
+)
+
+// Tombstones and the excess work of scans earn credit, which the indexer spends. Its cost is therefore
+// proportional to those, and zero for a tree that has neither. The unit is a step of a merge.
+const (
+	creditPerTombstone, creditPerExcessWork = 512, 8
+	// openingWorkPerTombstone is the part of the credit that a tree spends before its first read, if it has very many tombstones.
+	openingWorkPerTombstone = 16
+)
+
+// These divide Options.PageWorkLimit, so that a low limit makes small trees use the index.
+const (
+	// regionDivisor gives the number of tombstones from which a span is indexed before any scan has asked for that.
+	regionDivisor = 128
+	// updateDivisor gives the number of new tombstones that starts an update of the regions, and searchDivisor that of
+	// the ones outside all regions that starts a search for new regions.
+	updateDivisor, searchDivisor = 2048, 512
+	// openingDivisor gives the number of tombstones from which openingWorkPerTombstone applies.
+	openingDivisor = 8
+	// requestDivisor gives the excess work of scans after which the last one's span is indexed.
+	requestDivisor = 8
+)
+
+// maxRequestCount bounds the spans that wait for a pass.
+const maxRequestCount = 1024
+
+// visibilityIndexer keeps View.regions correct, and decides when a pass extends them. Tree.mutex guards the fields that are not atomic.
+type visibilityIndexer struct {
+	// watchedThrough is at least the ValidThrough of every region, published or not. A write above it invalidates none.
+	watchedThrough atomic.Uint64
+	tree           *Tree
+	account        membudget.Account
+
+	// isRunning is set from the submission of a pass to its end. Its results are valid through passLimit.
+	isRunning bool
+	passLimit hlc.Timestamp
+	credit    int
+
+	// Passes have seen the tombstones through examinedThrough. unindexedCount of them were outside all regions, since the last search.
+	examinedThrough hlc.Timestamp
+	unindexedCount  int
+
+	// excessWork is that of the scans since the last request.
+	excessWork     int
+	requestedSpans []keyspan.Span
+}
+
+// attachTree runs before tree is shared. It may read tables.
+func (indexer *visibilityIndexer) attachTree(tree *Tree) {
+	indexer.tree = tree
+	indexer.account.JoinBudget(tree.engine.visibilityBudget, func() {
+		tree.updateView(func(next *View) { indexer.setRegionsLocked(next, nil) })
+	})
+	tombstoneCount := tree.view.tombstones.GetCount()
+	indexer.credit = creditPerTombstone * tombstoneCount
+	if tombstoneCount >= indexer.getThreshold(openingDivisor) {
+		indexer.isRunning = true
+		indexer.runPass(openingWorkPerTombstone * tombstoneCount)
+	}
+	indexer.startPassIfDue()
+}
+
+func (indexer *visibilityIndexer) getThreshold(divisor int) int {
+	return max(indexer.tree.engine.options.PageWorkLimit/divisor, 1)
+}
+
+func (indexer *visibilityIndexer) setRegionsLocked(next *View, regions visibility.Index) {
+	next.regions = regions
+	indexer.accountRegionsLocked(regions)
+}
+
+func (indexer *visibilityIndexer) accountRegionsLocked(regions visibility.Index) {
+	watchedThrough, memoryBytes := indexer.passLimit, int64(0)
+	for _, region := range regions {
+		watchedThrough, memoryBytes = max(watchedThrough, region.ValidThrough), memoryBytes+region.GetMemoryBytes()
+	}
+	indexer.watchedThrough.Store(uint64(watchedThrough))
+	indexer.tree.engine.ReserveCacheBytes(indexer.account.SetBytes(memoryBytes))
+}
+
+// observeLateVersion follows the addition of a version at or below watchedThrough, such as that of a cross-shard write.
+func (indexer *visibilityIndexer) observeLateVersion(key []byte, timestamp hlc.Timestamp) {
+	span := keyspan.FromKey(slices.Clone(key)) // The copy keeps the key of every put from escaping.
+	indexer.tree.updateView(func(next *View) { indexer.limitValidityLocked(next, span, timestamp.Add(-1)) })
+}
+
+func (indexer *visibilityIndexer) observeTombstoneLocked(next *View, added *tombstone.Tombstone) {
+	indexer.credit += creditPerTombstone
+	indexer.examinedThrough = min(indexer.examinedThrough, added.Commit.Add(-1))
+	if uint64(added.Commit) <= indexer.watchedThrough.Load() {
+		indexer.limitValidityLocked(next, added.Span, added.Commit.Add(-1))
+	}
+}
+
+func (indexer *visibilityIndexer) limitValidityLocked(next *View, span keyspan.Span, timestamp hlc.Timestamp) {
+	regions, isChanged := next.regions.LimitValidity(span, timestamp)
+	if isChanged || timestamp < indexer.passLimit {
+		indexer.passLimit, indexer.examinedThrough = min(indexer.passLimit, timestamp), min(indexer.examinedThrough, timestamp)
+		indexer.setRegionsLocked(next, regions)
+	}
+}
+
+// observeVersionLocked follows the replacement of previous by the version of next.
+func (indexer *visibilityIndexer) observeVersionLocked(next *View, previous *version) {
+	// A group finds its versions by their commit timestamps.
+	hasMovedVersions := slices.ContainsFunc(next.tables, func(live liveTable) bool {
+		return live.file.hasRewrittenVersions && !containsFile(previous.tables, live.file)
+	})
+	if hasMovedVersions || !next.span.Equal(previous.span) {
+		indexer.passLimit, indexer.examinedThrough = 0, 0
+		indexer.credit = max(indexer.credit, creditPerTombstone*next.tombstones.GetCount())
+		indexer.setRegionsLocked(next, nil)
+	} else if len(next.regions) > 0 {
+		isErased := func(region *visibility.Region) bool { return region.ValidThrough <= next.getErasedThrough() }
+		indexer.setRegionsLocked(next, slices.DeleteFunc(slices.Clone(next.regions), isErased))
+	}
+}
+
+// requestRegion reports that a scan has spent excessWork in span. It does not retain span.
+func (indexer *visibilityIndexer) requestRegion(span keyspan.Span, excessWork int) {
+	indexer.tree.mutex.Lock()
+	indexer.credit += creditPerExcessWork * excessWork
+	indexer.excessWork += excessWork
+	if indexer.excessWork >= indexer.getThreshold(requestDivisor) && len(indexer.requestedSpans) < maxRequestCount {
+		indexer.excessWork, indexer.requestedSpans = 0, append(indexer.requestedSpans, cloneSpan(span))
+	}
+	indexer.tree.mutex.Unlock()
+	indexer.startPassIfDue()
+}
+
+func (indexer *visibilityIndexer) startPassIfDue() {
+	tree := indexer.tree
+	tree.mutex.Lock()
+	isDue := tree.view != nil && !indexer.isRunning && indexer.credit > 0 && indexer.hasWorkLocked(tree.view)
+	indexer.isRunning = indexer.isRunning || isDue
+	tree.mutex.Unlock()
+	if isDue {
+		tree.engine.options.SubmitTask(func() {
+			indexer.runPass(math.MaxInt)
+			indexer.startPassIfDue()
+		})
+	}
+}
+
+func (indexer *visibilityIndexer) hasWorkLocked(view *View) bool {
+	newCount := view.tombstones.CountAfter(indexer.examinedThrough)
+	return len(indexer.requestedSpans) > 0 || len(view.regions) > 0 && newCount >= indexer.getThreshold(updateDivisor) ||
+		indexer.needsSearch(view, indexer.unindexedCount+newCount)
+}
+
+func (indexer *visibilityIndexer) needsSearch(view *View, unindexedCount int) bool {
+	return unindexedCount >= indexer.getThreshold(searchDivisor) && view.tombstones.GetCount() >= indexer.getThreshold(regionDivisor)
+}
+
+// runPass spends about the credit, but at most maxWork, on new regions. An update of existing ones may overdraw both.
+func (indexer *visibilityIndexer) runPass(maxWork int) {
+	pass := indexer.beginPass(maxWork)
+	if pass == nil {
+		return
+	}
+	defer pass.view.Release()
+	engine := indexer.tree.engine
+	pass.indexSpans()
+	if pass.err != nil { // The reads and the scrub report it.
+		engine.options.Logger.Debug("cannot update the visibility index", "shard", indexer.tree.shardID, "error", pass.err)
+	}
+	engine.indexingWork.Add(int64(pass.getWork()))
+	indexer.tree.updateView(func(next *View) { indexer.endPassLocked(next, pass) })
+	engine.visibilityBudget.EvictExcess()
+}
+
+// beginPass returns nil if the tree is closed.
+func (indexer *visibilityIndexer) beginPass(maxWork int) *indexingPass {
+	indexer.tree.mutex.Lock()
+	defer indexer.tree.mutex.Unlock()
+	view := indexer.tree.view
+	if view == nil {
+		return nil
+	}
+	view.acquireVersion()
+	pass := newIndexingPass(view, min(max(indexer.credit, view.engine.options.PageWorkLimit), maxWork))
+	pass.examinedThrough, pass.unindexedCount, pass.spans = indexer.examinedThrough, indexer.unindexedCount, indexer.requestedSpans
+	indexer.passLimit, indexer.examinedThrough, indexer.requestedSpans = pass.builder.ValidThrough, pass.builder.ValidThrough, nil
+	// A version either precedes this store of watchedThrough, and is in the view, or its writer observes the store.
+	indexer.accountRegionsLocked(view.regions)
+	return pass
+}
+
+func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) {
+	regions := next.regions
+	for _, result := range pass.results {
+		added, _ := result.regions.LimitValidity(result.span, indexer.passLimit)
+		regions = regions.ReplaceRegions(result.span, added)
+	}
+	indexer.isRunning, indexer.passLimit, indexer.unindexedCount = false, 0, pass.unindexedCount
+	indexer.credit -= pass.getWork()
+	indexer.setRegionsLocked(next, regions)
+}
