@@ -20,3 +20,12 @@ func (span Span) GetCoveringPrefix(maxLength int) []byte {
 	}
 	return span.Start[:length]
 }
+
+// ExtendToPrefixes returns a span with every key that shares its first length bytes with a key of the span.
+func (span Span) ExtendToPrefixes(length int) Span {
+	span.Start = span.Start[:min(len(span.Start), length)]
+	if len(span.End) > length {
+		span.End = FromPrefix(span.End[:length]).End
+	}
+	return span
+}

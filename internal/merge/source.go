@@ -80,6 +80,17 @@ func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, 
 		leader.WaitUntilReadable(nil, hlc.Timestamp(read.Cursor.GcThreshold), func(*pb.Error) {
 			fail(newConflict("shard %d had not reached the GC threshold %d of the previous one", id, read.Cursor.GcThreshold))
 		})
+	case read.Cursor.Through == 0 && !state.IsFrozen(): // The target's nodes keep the copy for a while even if the merge is cancelled.
+		leader.Propose(state.NewRecordExposure(true), func(result shard.Result) {
+			switch {
+			case result.Error != nil:
+				fail(result.Error)
+			case leader.GetState().Descriptor != state.Descriptor:
+				fail(newRefusal("the descriptor of shard %d has changed", id))
+			default:
+				service.readChunk(leader, read, respond)
+			}
+		})
 	default:
 		service.readChunk(leader, read, respond)
 	}
@@ -93,6 +104,9 @@ func beginPass(state *shard.State, cursor *mergepb.Cursor, isFrozen bool) *pb.Er
 			cursor.DeleteThreshold = max(cursor.DeleteThreshold, uint64(state.DeleteThreshold))
 		}
 		cursor.Through = uint64(min(state.HighestTimestamp, state.GetUnresolvedWatermark()))
+		if !isFrozen {
+			cursor.Through = min(cursor.Through, state.Exposure.GetUnlistedTimestamp())
+		}
 		if cursor.Through < max(cursor.GcThreshold, cursor.Since) {
 			return newConflict("shard %d has an old unresolved write", state.Descriptor.Id)
 		}

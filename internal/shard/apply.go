@@ -191,7 +191,9 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	case *shardpb.Command_FinishSplit:
 		machine.state.applyFinishSplit(kind.FinishSplit)
 	case *shardpb.Command_ChangeReplicas:
-		result.Error = machine.applyChangeReplicas(kind.ChangeReplicas)
+		result.Error = machine.applyChangeReplicas(kind.ChangeReplicas, timestamp)
+	case *shardpb.Command_RecordExposure:
+		machine.state.applyRecordExposure(kind.RecordExposure, timestamp)
 	case *shardpb.Command_ReleaseReceipts:
 		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
 	case *shardpb.Command_SetClusterVersion:

@@ -61,7 +61,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 		}
 		state := &State{
 			Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: clusterVersion,
-			FirstPointDelete: hlc.MaxTimestamp, FirstRangeDelete: hlc.MaxTimestamp,
+			FirstPointDelete: hlc.MaxTimestamp, FirstRangeDelete: hlc.MaxTimestamp, Exposure: new(Exposure),
 		}
 		specs[index] = makeTreeSpec(replica.GetReplicaID(), state, new(resultTable))
 	}
@@ -211,7 +211,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
-		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Merge: metadata.Merge, Boundary: metadata.Boundary,
+		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
 	}
 	return state.indexRecords()
 }
@@ -227,7 +227,8 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
-		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff), Merge: state.Merge, Boundary: state.Boundary,
+		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
+		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

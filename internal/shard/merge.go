@@ -127,6 +127,7 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 		err = machine.changeStoredSpan(&next)
 	case shardpb.MergeStep_KIND_FREEZE:
 		next.Merge.Phase, next.Merge.FreezeTimestamp = MergeFrozen, uint64(timestamp)
+		next.exposeToAllNodes(timestamp)
 	case shardpb.MergeStep_KIND_UNFREEZE: // The new generation also refuses a delayed FREEZE.
 		next.Merge = machine.state.Merge
 		if next.IsFrozen() {

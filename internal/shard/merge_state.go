@@ -62,6 +62,7 @@ func (state *State) addSourceState(source *State) {
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
 	state.HighestCutoff = max(state.HighestCutoff, source.HighestCutoff)
+	state.exposeToAllNodes(source.HighestTimestamp)
 	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())

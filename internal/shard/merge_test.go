@@ -268,6 +268,7 @@ func inheritField(target, source, merged string) fieldRule {
 var fieldRules = map[protoreflect.Name]*fieldRule{
 	"format_version": nil, "shard": nil, "applied_index": nil, "applied_term": nil, "merge": nil, // TestMergePreservesEveryRead
 	"pending": nil, "prepared": nil, // TestUnresolvedWriteRefusesFreezeAndFinish
+	"exposure":                     nil, // TestExposureOfAMergedShard
 	"pending_splits":               nil, // TestSplitRules
 	"highest_timestamp":            nil, // TestMergeStepIsStampedAboveTheSource
 	"seal_blocks":                  nil, // TestMergeJoinsSeals

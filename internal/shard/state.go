@@ -37,6 +37,8 @@ type State struct {
 	UndonePurgeIDs UndonePurgeIDs
 	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
 	HighestCutoff hlc.Timestamp
+	// Split-off shards inherit Exposure.
+	Exposure *Exposure
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
 	// RequestPolicy is nil until a change of the roles or of the purge limits has logged one.

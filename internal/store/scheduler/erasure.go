@@ -94,6 +94,9 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
+		if state.HasOpenDeparture() {
+			leader.Propose(state.NewRecordExposure(false), func(shard.Result) {})
+		}
 	}
 }
 
