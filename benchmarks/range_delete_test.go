@@ -1,7 +1,9 @@
 package benchmarks
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -61,5 +63,22 @@ func BenchmarkRangeDeleteSize(b *testing.B) {
 		slices.Sort(sorted)
 		b.ReportMetric(sorted[len(sorted)/2].Seconds()*1e3, fmt.Sprintf("%d-rows-p50-ms", rowCounts[sizeIndex]))
 		b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1e3, fmt.Sprintf("%d-rows-p99-ms", rowCounts[sizeIndex]))
+	}
+}
+
+// BenchmarkNamedPurge runs small range deletes, each with a new name.
+func BenchmarkNamedPurge(b *testing.B) {
+	cluster := startCluster(b)
+	cluster.loadRows(b)
+	for _, concurrency := range []int{1, 64} {
+		b.Run(fmt.Sprintf("callers=%d", concurrency), func(b *testing.B) {
+			cluster.measureCalls(b, concurrency, func(ctx context.Context) error {
+				var batch client.Batch
+				batch.DeleteRange(client.NewPrefixSpan(fmt.Appendf(nil, "%d/w/%s", rand.IntN(shardCount), drawText(2))))
+				batch.SetPurgeName(fmt.Sprint("purge-", rand.Uint64()))
+				_, err := cluster.client.Write(ctx, &batch)
+				return err
+			})
+		})
 	}
 }

@@ -28,6 +28,9 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 		service.names.ServeWrite(write, respond)
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
+	case write.Cutoff != 0 && request.Direct && len(write.Mutations) == 0 && write.Precondition == nil &&
+		service.Limits.IsWithinLimitsOnLeader(write.RangeDeletes, hlc.Timestamp(write.Cutoff)):
+		serve(request, respond)
 	case write.Cutoff != 0:
 		service.admitPurge(write, respond, func() { serve(request, respond) })
 	default: // The cutoff comes first, so that the time spent on measuring does not raise it.

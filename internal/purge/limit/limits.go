@@ -237,6 +237,7 @@ func (checker *Checker) measureWithoutLeader(request *purgepb.MeasureRequest, ca
 func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.MeasureRequest, respond func(*purgepb.MeasureResponse)) {
 	options, cutoff := &checker.options, hlc.Timestamp(request.Cutoff)
 	shardID, hull := identity.ShardID(request.ShardId), shardpb.GetHull(request.Spans)
+	var unappliedBytes uint64
 	measure := func(machine *shard.Machine, failure *pb.Error) {
 		if failure == nil && !machine.GetState().Descriptor.GetKeySpan().ContainsSpan(hull) {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split")
@@ -247,7 +248,7 @@ func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			return
 		}
 		if request.LimitBytes == 0 {
-			byteCount := machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)
+			byteCount := unappliedBytes + boundStoredBytes(machine, request.Spans)
 			respond(&purgepb.MeasureResponse{ByteCount: byteCount, LatestTimestamp: uint64(machine.GetState().HighestTimestamp)})
 			return
 		}
@@ -257,9 +258,13 @@ func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 		})
 	}
 	waitForCutoff := func(failure *pb.Error) {
+		leader, byteCount := checker.findLeader(shardID, cutoff)
 		switch {
 		case failure != nil:
 			measure(nil, failure)
+		case request.LimitBytes == 0 && leader != nil: // The shard need not log an entry at the cutoff.
+			unappliedBytes = byteCount
+			measure(leader, nil)
 		case request.LimitBytes == 0: // The upper bound includes prepared writes, so it does not wait for them.
 			options.Store.WaitForCutoff(shardID, cutoff, measure)
 		default:

@@ -17,12 +17,17 @@ func (checker *Checker) getLimits() *shardpb.PurgeLimits {
 	return configured
 }
 
+// observeLimits takes those of a shard, which may be nil.
+func (checker *Checker) observeLimits(limits *shardpb.PurgeLimits) {
+	if limits.GetVersion().IsAfter(checker.loggedLimits.GetVersion()) {
+		checker.loggedLimits = limits
+	}
+}
+
 // confirmLimits succeeds once getLimits, and the cached routes of spans, reflect every change that had succeeded before the call.
 func (checker *Checker) confirmLimits(spans []*pb.Span, done func(*pb.Error)) {
 	checker.options.Coordinator.ReadRequestPolicy(spans, func(policy coordinator.ConfirmedPolicy, failure *pb.Error) {
-		if policy.GetLimits().GetVersion().IsAfter(checker.loggedLimits.GetVersion()) {
-			checker.loggedLimits = policy.Limits
-		}
+		checker.observeLimits(policy.GetLimits())
 		done(failure)
 	})
 }

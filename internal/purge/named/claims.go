@@ -20,21 +20,49 @@ type nameState struct {
 }
 
 // readName sets nameState and calls done, or responds with a failure.
+// The claim is read first: it is written before the receipt and expires with it, so one of the two is found.
 func (named *namedWrite) readName(done func()) {
-	// The claim is read first: it is written before the receipt and expires with it, so one of the two is found.
-	names := named.options.Names
-	names.ReadClaim(named.name, func(claim *purgepb.Claim, version uint64, failure *pb.Error) {
-		if named.respondIfFailed(convertDirectoryFailure(failure)) {
+	named.readClaim(func() { named.readReceipt(done) })
+}
+
+func (named *namedWrite) readClaim(done func()) {
+	named.options.Names.ReadClaim(named.name, func(claim *purgepb.Claim, version uint64, failure *pb.Error) {
+		if !named.respondIfFailed(convertDirectoryFailure(failure)) {
+			named.nameState = nameState{claim: claim, claimVersion: version}
+			done()
+		}
+	})
+}
+
+func (named *namedWrite) readReceipt(done func()) {
+	named.options.Names.FindNamedReceipt(named.name, func(receipt *shardpb.Receipt, failure *pb.Error) {
+		switch named.receipt = receipt; {
+		case named.respondIfFailed(convertDirectoryFailure(failure)):
+		case receipt == nil:
+			named.checkLostRun(done)
+		default:
+			named.checkReceipt(done)
+		}
+	})
+}
+
+// readNameUnlessClaimed is readName, except that the second request of a run sends its range deletes as soon as it finds its claim.
+// The home shard answers a duplicate itself. The receipt is needed only if that shard has forgotten the result or is unavailable.
+func (named *namedWrite) readNameUnlessClaimed(done func()) {
+	named.readClaim(func() {
+		options := named.write.Purge
+		isSecondRequest := options.KeepsClaim && !options.ClaimsOnly && !options.ReleasesClaim && !options.Seal
+		if !isSecondRequest || len(named.write.Mutations) > 0 || len(named.getRecoveries()) > 0 || !named.ownsClaim() ||
+			!named.matchesClaim() || named.claim.CutoffArgument != options.CutoffArgument {
+			named.readReceipt(done)
 			return
 		}
-		named.nameState = nameState{claim: claim, claimVersion: version}
-		names.FindNamedReceipt(named.name, func(receipt *shardpb.Receipt, failure *pb.Error) {
-			switch named.receipt = receipt; {
-			case named.respondIfFailed(convertDirectoryFailure(failure)):
-			case receipt == nil:
-				named.checkLostRun(done)
+		named.options.SendPurge(named.makeWrite(named.claim), func(answer *pb.Response) {
+			switch answer.Error.GetCode() {
+			case pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, pb.ErrorCode_ERROR_CODE_UNAVAILABLE:
+				named.readName(done)
 			default:
-				named.checkReceipt(done)
+				named.handleAnswer(answer)
 			}
 		})
 	})

@@ -93,7 +93,7 @@ func (named *namedWrite) runAttempt() {
 			"the purge named %q was aborted or contended %d times", named.name, maxNamedAttemptCount))
 		return
 	}
-	named.readName(func() {
+	named.readNameUnlessClaimed(func() {
 		if named.write.Purge.ReleasesClaim {
 			named.releaseClaim()
 			return
