@@ -55,11 +55,13 @@ func createCertificates(b *testing.B) (directory string, config *tls.Config) {
 	return directory, config
 }
 
-func startCluster(b *testing.B) *testCluster {
+// startCluster also splits at extraSplitKeys, which are sorted and above "9/".
+func startCluster(b *testing.B, extraSplitKeys ...[]byte) *testCluster {
 	options := local.Options{BasePort: *basePort, MemoryBytes: 10 << 30, Settings: []string{"--history=10s"}}
 	for shard := 1; shard < shardCount; shard++ {
 		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "%d/", shard))
 	}
+	options.SplitKeys = append(options.SplitKeys, extraSplitKeys...)
 	var tlsConfig *tls.Config
 	if *usesTLS {
 		options.CertsDirectory, tlsConfig = createCertificates(b)

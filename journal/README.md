@@ -21,6 +21,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Import as a client of the servers' load](import-as-a-load.md)
 - [The servers load rows, and a row keeps its origin](load.md)
 - [The size of a purge](purge-size-estimates.md)
+- [What the limits cost a small purge](purge-admission-cost.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
 - [Searching and expiring many receipts](receipt-search.md)
@@ -63,6 +64,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Who serves a latest read](latest-reads.md)
 - [Confirming leadership per node, and reading on the loop](per-node-confirmation.md)
 - [Reads that wait for prepared writes](reads-and-prepared-writes.md)
+- [The newest page of a channel of many shards](newest-page.md)
 - [Reads behind deletes](reads-behind-deletes.md)
 - [The visibility index](visibility-index.md)
 - [A cache of repeated scans](page-cache.md)

@@ -31,6 +31,20 @@ If the poll fails, or the commit is over `--max-clock-offset` ahead, the logged 
 
 A write with a precondition keeps its later answer. Its caller's next conditional write would otherwise meet the unresolved part, and back off.
 
+## Result
+
+Three alternating runs on a 32-core virtual machine. Its host was busy, so the CPU times of the changes were not measured apart.
+
+| Load | Measure | Before | After |
+|---|---|---|---|
+| Puts across two shards, one caller | Median, ms | 4.3-4.4 | 2.5-3.0 |
+| The same, 256 callers | p99, ms | 36-58 | 25-28 |
+| | Server µs for each | 324-358 | 239-280 |
+| `light` | Write and read p99, ms | 13.1-14.9, 4.1-5.3 | 12.1-14.9, 4.2-6.5 |
+| `peak`, 7 s | The same, for each run | 1,532, 1,516; 60, 50; 65, 49 | 201, 169; 93, 71; 33, 18 |
+
+The host disturbed every run of `peak` but the last, so that row decides nothing.
+
 ## The wait that remains
 
 A participant's read still waits for one log round once the write is decided. Some wait is unavoidable if other writes are never held back. While one shard makes

@@ -78,8 +78,9 @@ type Coordinator struct {
 	// multiGetBytes is the size of the rows that unfinished multi-gets hold.
 	multiGetBytes int
 	// backoffCount is the number of retries that wait.
-	backoffCount int
-	voterPolls   voterPollState
+	backoffCount  int
+	voterPolls    voterPollState
+	openSpanPolls map[spanPollKey]*spanPoll
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable  map[identity.ShardID]bool
 	sealPriorities []sealPriority
@@ -98,6 +99,7 @@ func New(options Options) *Coordinator {
 	coordinator := &Coordinator{
 		options:       options,
 		clientID:      max(options.Random.Uint64(), 1),
+		openSpanPolls: map[spanPollKey]*spanPoll{},
 		ledShards:     map[identity.ShardID]*ledShard{},
 		isUnavailable: map[identity.ShardID]bool{},
 	}

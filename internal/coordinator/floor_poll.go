@@ -46,6 +46,8 @@ type polledShard struct {
 	// durableChecksums parallels the replicas. It is zero for one that has not reported a durable floor.
 	durableChecksums [maxPolledReplicaCount]uint64
 	isConfirmed      bool
+	// For a read span, these are the results of the leader's GetReadBounds.
+	latestTimestamp, lastChange hlc.Timestamp
 }
 
 type polledNode struct {
@@ -70,46 +72,49 @@ func (job *job) planFloorPoll(keys keySet, regions []keyspan.Span) *floorPoll {
 			}
 		}
 	}
-	var quorum []identity.NodeID
-	for index, polled := range poll.shards {
-		quorum = job.coordinator.selectQuorum(polled.route, quorum[:0])
-		if quorum == nil {
+	for index := range poll.shards {
+		if !poll.addQuorum(index) {
 			return nil
-		}
-		for _, node := range quorum {
-			poll.addVoter(node, index)
 		}
 	}
 	return poll
 }
 
-// selectQuorum returns, in the empty buffer, the nodes of a quorum with the leader, or nil. It prefers this node, and then the
-// leader's neighbors, which exchange messages with it anyway.
-func (coordinator *Coordinator) selectQuorum(route *pb.Route, buffer []identity.NodeID) []identity.NodeID {
-	options, leader, nodes := &coordinator.options, identity.NodeID(route.LeaderNodeId), buffer
+// addQuorum adds a live quorum with the leader of one shard, or returns false. It prefers this node, and then the nodes
+// nearest to the leader, which exchange messages with it anyway.
+func (poll *floorPoll) addQuorum(shardIndex int) bool {
+	const maxDistance = 1 << 30
+	options, route := &poll.coordinator.options, poll.shards[shardIndex].route
+	leader := identity.NodeID(route.LeaderNodeId)
+	candidates := make([]uint64, 0, maxPolledReplicaCount) // Each has a cost in its high half, and a node in its low half.
 	for _, member := range route.Shard.Replicas {
-		if node := member.GetNode(); member.IsVoter() && (node == options.NodeID || options.Liveness.IsLive(node)) {
-			nodes = append(nodes, node)
-		}
-	}
-	getCost := func(node identity.NodeID) uint64 {
+		node, cost := member.GetNode(), uint64(1)
 		switch {
+		case !member.IsVoter() || node != options.NodeID && !options.Liveness.IsLive(node):
+			continue
 		case node == leader:
-			return 0
-		case node == options.NodeID:
-			return 1
-		case options.Liveness.IsDegraded(node) || options.Liveness.IsDelayed(node):
-			return 1<<33 + uint64(node)
+			cost = 0
+		case options.Liveness.IsDegraded(node):
+			cost += maxDistance + 1
+		case node != options.NodeID:
+			cost += min(uint64(max(node, leader)-min(node, leader)), maxDistance)
 		}
-		return 1 + uint64(max(node, leader)-min(node, leader))
+		candidates = append(candidates, cost<<32|uint64(node))
 	}
-	slices.SortStableFunc(nodes, func(left, right identity.NodeID) int { return cmp.Compare(getCost(left), getCost(right)) })
-	for count := len(nodes)/2 + 1; count <= len(nodes) && nodes[0] == leader; count++ {
-		if route.Shard.HasQuorum(func(id identity.ReplicaID) bool { return slices.Contains(nodes[:count], id.GetNode()) }) {
-			return nodes[:count]
+	slices.Sort(candidates)
+	if len(candidates) == 0 || candidates[0] != uint64(leader) {
+		return false
+	}
+	for index, candidate := range candidates {
+		poll.addVoter(identity.NodeID(candidate), shardIndex)
+		isAdded := func(id identity.ReplicaID) bool {
+			return slices.ContainsFunc(candidates[:index+1], func(added uint64) bool { return identity.NodeID(added) == id.GetNode() })
+		}
+		if index >= len(candidates)/2 && route.Shard.HasQuorum(isAdded) {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 func (poll *floorPoll) addVoter(node identity.NodeID, shardIndex int) {
@@ -117,7 +122,7 @@ func (poll *floorPoll) addVoter(node identity.NodeID, shardIndex int) {
 		return cmp.Compare(polled.id, id)
 	})
 	if !isFound {
-		poll.nodes = slices.Insert(poll.nodes, index, polledNode{id: node})
+		poll.nodes = slices.Insert(poll.nodes, index, polledNode{node, make([]int, 0, min(len(poll.shards), 32))})
 	}
 	poll.nodes[index].shardIndexes = append(poll.nodes[index].shardIndexes, shardIndex)
 }
@@ -141,7 +146,7 @@ func (poll *floorPoll) sendRequests() {
 	poll.callCount += len(poll.nodes)
 	for _, node := range poll.nodes {
 		request := &coordinatorpb.FloorRequest{
-			Floor: template.Floor, IsCommit: template.IsCommit, WaitsForSync: template.WaitsForSync,
+			Floor: template.Floor, IsCommit: template.IsCommit, WaitsForSync: template.WaitsForSync, ReadSpan: template.ReadSpan,
 			Shards: make([]uint64, 0, 2*len(node.shardIndexes)),
 		}
 		for _, index := range node.shardIndexes {
@@ -160,14 +165,20 @@ func (poll *floorPoll) sendRequests() {
 func (poll *floorPoll) handleResponse(node polledNode, response *coordinatorpb.FloorResponse) {
 	poll.callCount--
 	isAnswered := len(response.GetChecksums()) == len(node.shardIndexes) && len(response.GetIsLeader()) == len(node.shardIndexes)
+	remainingBounds := response.GetReadBounds()
 	for position, index := range node.shardIndexes {
 		polled := &poll.shards[index]
+		var bounds [2]uint64
+		if isAnswered && response.IsLeader[position] {
+			remainingBounds = remainingBounds[copy(bounds[:], remainingBounds):]
+		}
 		if polled.leaderChecksum == 0 && polled.route.LeaderNodeId == uint32(node.id) {
 			if !isAnswered || !response.IsLeader[position] {
 				poll.finish(false)
 				return
 			}
 			polled.leaderChecksum = response.Checksums[position]
+			polled.latestTimestamp, polled.lastChange = hlc.Timestamp(bounds[0]), hlc.Timestamp(bounds[1])
 		}
 		if isAnswered && response.IsDurable {
 			polled.durableChecksums[polled.findReplicaIndex(node.id)] = response.Checksums[position]
@@ -237,6 +248,10 @@ func (coordinator *Coordinator) handleFloorRequest(_ identity.NodeID, request *c
 		response.Checksums[index], response.IsLeader[index] = voter.GetTermChecksum(request.Shards[2*index+1])
 		if request.IsCommit {
 			voter.RaiseMinCutoff(floor)
+		}
+		if request.ReadSpan != nil && response.IsLeader[index] {
+			latest, lastChange := voter.GetReadBounds(request.ReadSpan.GetKeySpan())
+			response.ReadBounds = append(response.ReadBounds, uint64(latest), uint64(lastChange))
 		}
 	}
 	if request.WaitsForSync {

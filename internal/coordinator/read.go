@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -112,6 +113,8 @@ type pageScan struct {
 	startTime     time.Duration
 	// needsFence is set if readTimestamp is the highest of several shards', so that the others may be below it.
 	needsFence bool
+	// polledShards are those of the floor poll that has fixed readTimestamp, or nil.
+	polledShards []polledShard
 	// parts holds the encoded rows of each shard that had any.
 	parts     [][]byte
 	rowCount  uint32
@@ -146,8 +149,8 @@ func (scan *pageScan) readShard() {
 				return nil
 			}
 			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
-				Span: pb.NewSpan(requested), ReadTimestamp: scan.readTimestamp, Limit: scan.getRemainingLimit(), Reverse: request.Reverse,
-				WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly,
+				Span: pb.NewSpan(requested), ReadTimestamp: scan.getShardTimestamp(requested), Limit: scan.getRemainingLimit(),
+				Reverse: request.Reverse, WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly,
 			}}}
 		},
 		done: func(response *coordinatorpb.ShardResponse) {
@@ -164,20 +167,25 @@ func (scan *pageScan) readShard() {
 	call.start()
 }
 
-// chooseTimestamp asks the leaders for the timestamp of a latest scan, and starts again.
+// chooseTimestamp fixes the timestamp of a latest scan, and starts again.
 func (scan *pageScan) chooseTimestamp() {
 	scan.job.coordinator.stats.MultiShardReadCount++
 	if scan.request.Strict { // Its second round makes every shard reach the timestamp.
 		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, scan.start)
 		return
 	}
+	scan.job.coordinator.joinSpanPoll(scan)
+}
+
+// askLeaders starts the scan at the highest timestamp of its leaders, which the other shards then have to log.
+func (scan *pageScan) askLeaders() {
 	scan.needsFence = true
 	scan.job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
 }
 
 // addPage adds one shard's page of the span requested, and continues or responds.
 func (scan *pageScan) addPage(requested keyspan.Span, page *pb.ScanPage) {
-	scan.readTimestamp = page.ReadTimestamp
+	scan.readTimestamp = cmp.Or(scan.readTimestamp, page.ReadTimestamp)
 	scan.rowCount += page.RowCount
 	scan.byteCount += len(page.EncodedRows)
 	if page.RowCount > 0 {
