@@ -54,7 +54,7 @@ func (queue *readQueue) queryCommit(prepared *shard.PreparedWrite) {
 	queue.queries.count++
 	query.isBusy = true
 	number, timestamp := queue.queries.count, replica.state.HighestTimestamp
-	replica.host.Listener.(CrossShardListener).OnBlockedRead(replica, prepared, timestamp, func() {
+	replica.host.Listener.OnBlockedRead(replica, prepared, timestamp, func() {
 		if replica.leadership == leadership && replica.state.FindPrepared(id).GetTimestamp() == prepared.Timestamp {
 			query.answeredNumber, query.isBusy = number, false
 			replica.state.MarkCommitBound(id, timestamp)

@@ -38,6 +38,7 @@ type Responder = func(*pb.Response)
 
 // Listener receives the events of all replicas on a node.
 type Listener interface {
+	CrossShardListener
 	// OnRouteChanged reports a new leader or descriptor.
 	OnRouteChanged(replica *Replica)
 	// OnLeaderState reports that a leader became ready, or applied a change to its unfinished work.
