@@ -10,6 +10,9 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
+// prefixBytes is the size of a message's kind and floor.
+const prefixBytes = 1 + 8
+
 // encoder converts messages to the parts of a transport message, without copying entry data.
 type encoder struct {
 	header []byte
@@ -90,6 +93,10 @@ func (decoder *decoder) reportTruncation(length uint64) {
 }
 
 func (decoder *decoder) readNumber() uint64 {
+	if offset := decoder.offset; offset < len(decoder.payload) && decoder.payload[offset] < 0x80 {
+		decoder.offset++
+		return uint64(decoder.payload[offset])
+	}
 	number, length := binary.Uvarint(decoder.payload[decoder.offset:])
 	if length <= 0 {
 		decoder.reportTruncation(1)
@@ -116,6 +123,14 @@ func (decoder *decoder) readReplicaID() identity.ReplicaID {
 	return identity.MakeReplicaID(uint32(decoder.readNumber()), identity.NodeID(decoder.readNumber()))
 }
 
+// ReadShardID returns the shard of an encoded message. For a malformed one, the result is arbitrary.
+func ReadShardID(payload []byte) identity.ShardID {
+	numbers := payload[min(prefixBytes, len(payload)):]
+	_, flagBytes := binary.Uvarint(numbers)
+	shardID, _ := binary.Uvarint(numbers[max(flagBytes, 0):])
+	return identity.ShardID(shardID)
+}
+
 // DecodeMessage parses payload. The result is valid until the next call, and its byte slices alias payload.
 func (host *Host) DecodeMessage(payload []byte) (*Message, error) {
 	return host.decoder.decodeMessage(payload)
@@ -123,7 +138,7 @@ func (host *Host) DecodeMessage(payload []byte) (*Message, error) {
 
 func (decoder *decoder) decodeMessage(payload []byte) (*Message, error) {
 	decoder.payload, decoder.offset, decoder.err = payload, 0, nil
-	message, prefix := &decoder.message, decoder.readBytes(1+8)
+	message, prefix := &decoder.message, decoder.readBytes(prefixBytes)
 	if prefix == nil {
 		return message, decoder.err
 	}

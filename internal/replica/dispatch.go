@@ -45,7 +45,6 @@ func (replica *Replica) broadcastMessage(message Message) {
 
 // HandleMessage processes a message that is addressed to this replica.
 func (replica *Replica) HandleMessage(message *Message) {
-	replica.prefetchState()
 	replica.host.RaiseFloor(message.Floor)
 	if message.Kind == KindRemoved {
 		replica.host.Listener.OnRemoved(replica)

@@ -16,7 +16,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
-	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica/flow"
@@ -132,6 +131,8 @@ type Host struct {
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	// activeReplicas have had input or a timer since DrainActiveReplicas.
 	activeReplicas replicaQueue
+	syncs          syncQueue
+	inlineJobs     []applyJob
 	readyReads     []*read
 
 	proposalBytes    int
@@ -151,6 +152,8 @@ type Host struct {
 type replicaQueue struct {
 	membershipBit   uint16
 	replicas, spare []*Replica
+	// prefetchGroup precedes the visits of each group. It is nil if the cycle has already used the replicas.
+	prefetchGroup func([]*Replica)
 }
 
 // addReplica reports whether replica is the first in the queue.
@@ -168,8 +171,8 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 	replicas := queue.replicas
 	queue.replicas = queue.spare
 	for index, replica := range replicas {
-		if index+1 < len(replicas) {
-			prefetch.LoadValue(replicas[index+1])
+		if queue.prefetchGroup != nil && index%prefetchGroupSize == 0 {
+			queue.prefetchGroup(replicas[index:min(index+prefetchGroupSize, len(replicas))])
 		}
 		replica.queueMembership &^= queue.membershipBit
 		if !replica.isClosed {
@@ -190,9 +193,15 @@ func NewHost(options HostOptions) *Host {
 	host.activeReplicas.membershipBit = 1 << 15
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	for phase := range host.deferringReplicas {
-		host.deferringReplicas[phase].membershipBit = 256
+		host.deferringReplicas[phase] = replicaQueue{membershipBit: 256, prefetchGroup: PrefetchReplicas}
 	}
-	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
+	host.tickingReplicas.prefetchGroup, host.batchingLeaders.prefetchGroup = PrefetchReplicas, prefetchBatches
+	host.applyingReplicas.prefetchGroup = prefetchCommittedEntries
+	host.processChangedFunc = func() {
+		host.changedReplicas.drainReplicas((*Replica).processChanges)
+		host.syncs.startSync(host.Log)
+	}
+	host.syncs.finishSyncFunc = host.syncs.finishSync
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 	return host
 }

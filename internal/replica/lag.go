@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/transport"
+)
 
 // A follower that is slower than the load delays no write: the majority commits without it. It
 // falls behind until the leader's log is truncated, and then skips ahead by a snapshot, so its lag
@@ -30,6 +34,8 @@ type lagMonitor struct {
 	lastDelay, lag time.Duration
 	// recentLagExpiry is lagMemory after the replica was last lagging.
 	recentLagExpiry time.Duration
+	// copiedIndex is the last entry that CopySmallEntries has seen during the present lag.
+	copiedIndex uint64
 }
 
 func (monitor *lagMonitor) hasRecentLag() bool {
@@ -70,6 +76,8 @@ func (monitor *lagMonitor) measureLag(now time.Duration) {
 	monitor.lag = max(monitor.lastDelay, now-monitor.sampleTime)
 	if monitor.isLagging() {
 		monitor.recentLagExpiry = now + lagMemory
+		replica.group.CopySmallEntries(monitor.copiedIndex+1, transport.MaxGroupBytes/2)
+		monitor.copiedIndex = replica.group.GetLastIndex()
 	}
 	if replica.leadership != nil && monitor.lag >= maxLeaderLag {
 		replica.requestTick()

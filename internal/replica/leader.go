@@ -33,6 +33,8 @@ type leadership struct {
 	replica   *Replica
 	term      uint64
 	followers []*follower
+	// followerStorage holds the followers, because adjacent ones take fewer cache misses.
+	followerStorage []follower
 	// isMoving is set while a replica is not a plain voter.
 	isMoving bool
 	// isReady is true once an entry of this term, and a timestamp from a clock, are applied.
@@ -148,9 +150,9 @@ func (leadership *leadership) updateFollowers() {
 	peers, now := replica.state.Descriptor.Replicas, replica.host.Loop.GetMonotonicTime()
 	leadership.countVoters(false)
 	var followers []*follower
-	storage := make([]follower, len(peers)) // Adjacent followers take fewer cache misses.
-	for position, peer := range peers {
-		id, updated := peer.GetReplicaID(), &storage[position]
+	storage := make([]follower, len(peers))
+	for _, peer := range peers {
+		id, updated := peer.GetReplicaID(), &storage[len(followers)]
 		if id == replica.id {
 			continue
 		}
@@ -160,7 +162,7 @@ func (leadership *leadership) updateFollowers() {
 		updated.Progress = cmp.Or(replica.raft.FindProgress(id), &raft.Progress{Member: raft.Member{ID: id}, State: raft.AwaitingSnapshot})
 		followers = append(followers, updated)
 	}
-	leadership.followers = followers
+	leadership.followers, leadership.followerStorage = followers, storage[:len(followers)]
 	leadership.isMoving = slices.ContainsFunc(peers, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter })
 	leadership.countVoters(true)
 	leadership.chooseNeighbors()
@@ -286,7 +288,7 @@ func (leadership *leadership) tickQuorum(now time.Duration) {
 	replica := leadership.replica
 	interval := replica.election.getStallAllowance() / quorumCheckTicks
 	switch {
-	case replica.raft.GetTransferTarget() != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
+	case replica.raft.GetTransferTarget() != 0 || !leadership.hasQuorumOf(func(follower *follower) bool { return follower.liveTime == now }):
 	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):
 		return
 	case leadership.hasQuorumOf(leadership.canVote):
@@ -342,7 +344,7 @@ func (replica *Replica) GetReplicatedIndex() uint64 {
 // reportApply answers the proposals that job has applied. Each listener may end the leadership.
 func (replica *Replica) reportApply(job *applyJob) {
 	if replica.leadership != nil {
-		replica.leadership.reportLeaderState()
+		replica.leadership.reportLeaderState(job.hasRejoin)
 	}
 	for index := 0; index < len(job.outcome.Results) && replica.leadership != nil; index++ {
 		replica.leadership.proposer.deliverResults(job.entries[index], job.outcome.Results[index])
@@ -353,10 +355,10 @@ func (replica *Replica) reportApply(job *applyJob) {
 }
 
 // reportLeaderState tells the listener about a new leadership and about unfinished work.
-func (leadership *leadership) reportLeaderState() {
+func (leadership *leadership) reportLeaderState(hasAppliedRejoin bool) {
 	replica := leadership.replica
 	state := replica.state
-	if state.AppliedTerm != leadership.term || replica.requestFirstTimestamp() {
+	if state.AppliedTerm != leadership.term || (!leadership.isReady || hasAppliedRejoin) && replica.requestFirstTimestamp() {
 		return
 	}
 	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0

@@ -9,14 +9,22 @@ import (
 // sequenceSet is a set of request IDs, without their timestamps. It is fastest if each client's IDs
 // are added and removed in increasing order. The zero value is empty.
 type sequenceSet struct {
-	clients map[uint64]*sortedSequences
+	// The first inlineCount elements of inline are in no map. Most shards have no more IDs at once.
+	inline      [4]sequenceKey
+	inlineCount int
+	clients     map[uint64]*sortedSequences
 	// unordered holds the IDs that were added below their client's highest.
 	unordered map[tombstone.RequestID]struct{}
 }
 
+type sequenceKey struct{ clientID, sequence uint64 }
+
 type sortedSequences struct{ sequences []uint64 }
 
 func (set *sequenceSet) containsID(id tombstone.RequestID) bool {
+	if slices.Contains(set.inline[:set.inlineCount], sequenceKey{id.ClientID, id.Sequence}) {
+		return true
+	}
 	if client := set.clients[id.ClientID]; client != nil && id.Sequence <= client.sequences[len(client.sequences)-1] {
 		if _, isFound := slices.BinarySearch(client.sequences, id.Sequence); isFound {
 			return true
@@ -29,6 +37,11 @@ func (set *sequenceSet) containsID(id tombstone.RequestID) bool {
 
 // addID adds an ID that the set does not contain.
 func (set *sequenceSet) addID(id tombstone.RequestID) {
+	if set.inlineCount < len(set.inline) {
+		set.inline[set.inlineCount] = sequenceKey{id.ClientID, id.Sequence}
+		set.inlineCount++
+		return
+	}
 	if set.clients == nil {
 		set.clients, set.unordered = map[uint64]*sortedSequences{}, map[tombstone.RequestID]struct{}{}
 	}
@@ -45,7 +58,10 @@ func (set *sequenceSet) addID(id tombstone.RequestID) {
 
 // removeID removes the ID that was added first.
 func (set *sequenceSet) removeID(id tombstone.RequestID) {
-	if client := set.clients[id.ClientID]; client == nil || client.sequences[0] != id.Sequence {
+	if index := slices.Index(set.inline[:set.inlineCount], sequenceKey{id.ClientID, id.Sequence}); index >= 0 {
+		set.inlineCount--
+		set.inline[index] = set.inline[set.inlineCount]
+	} else if client := set.clients[id.ClientID]; client == nil || client.sequences[0] != id.Sequence {
 		id.Timestamp = 0
 		delete(set.unordered, id)
 	} else if client.sequences = client.sequences[1:]; len(client.sequences) == 0 {

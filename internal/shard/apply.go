@@ -50,7 +50,6 @@ func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome,
 	if failure := machine.failure.Load(); failure != nil {
 		return Outcome{}, *failure
 	}
-	machine.prefetchState(entries)
 	machine.tree.SetExpectsReads(needsResults) // Only a leader needs results, and it serves the reads.
 	var outcome Outcome
 	scratch := scratchBuffers.Get().(*[]byte)

@@ -22,7 +22,7 @@ func (store *Store) Serve(request *pb.Request, respond Responder) {
 // ServeGuarded is Serve for a request that guard may refuse.
 func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Responder) {
 	key := getRoutingKey(request)
-	local := store.dataShards.findShard(key)
+	local := store.dataSearch.findShard(store.dataShards, key)
 	if local == nil {
 		respond(&pb.Response{Error: store.addMergedRoute(store.newUnknownKeyError(), key)})
 		return

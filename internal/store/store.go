@@ -110,6 +110,7 @@ type Store struct {
 
 	shardsByID               map[identity.ShardID]*localShard
 	systemShards, dataShards shardList
+	dataSearch               shardSearch
 
 	// checkNewReplica and getRecordedDescriptor may be nil.
 	checkNewReplica       func(NewReplica) error
@@ -134,6 +135,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
+	options.Transport.RegisterPrefetcher(transport.ChannelReplica, store.prefetchMessages)
 	store.Snapshots.RegisterHandler(options.Endpoint)
 	store.Verifier.RegisterHandlers()
 	store.Timestamps.RegisterHandler()

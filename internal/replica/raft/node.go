@@ -110,7 +110,9 @@ func (node *Node) GetLastTerm() uint64 { return node.lastTerm }
 
 // PrefetchState starts to load the arrays that each step uses. It has no observable effect.
 func (node *Node) PrefetchState() {
-	prefetch.LoadSlice(node.members)
+	if node.role == Leader {
+		prefetch.LoadSlice(node.members)
+	}
 	prefetch.LoadSlice(node.unsynced[:min(cap(node.unsynced), 2)])
 }
 
