@@ -76,7 +76,9 @@ var purgeSteps = []struct {
 	{"pending", func(command *shardpb.Command) bool { return len(command.GetWrite().GetRangeDeletes()) > 0 }},
 	{"prepare", func(command *shardpb.Command) bool { return command.GetPrepare() != nil }},
 	{"decide", func(command *shardpb.Command) bool { return command.GetDecide() != nil }},
-	{"resolve", func(command *shardpb.Command) bool { return command.GetResolve() != nil }},
+	{"resolve", func(command *shardpb.Command) bool {
+		return command.GetResolve() != nil || command.GetOrder().GetParticipantSpan() != nil // Such an Order resolves its part.
+	}},
 	{"finish", func(command *shardpb.Command) bool { return command.GetFinish() != nil }},
 }
 
