@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,6 +64,7 @@ func TestGoldenClusters(t *testing.T) {
 				golden.ShardStarts = append(golden.ShardStarts, key)
 			}
 			runner.requireExit(exitSuccess, "put", "new", "value")
+			addReceiptsUntilDirectorySplits(t, runner)
 			require.NoError(t, cluster.Kill())
 			require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes...))
 			require.Equal(t, []string{"new=value"}, runner.readRows("get", "new"))
@@ -72,6 +74,24 @@ func TestGoldenClusters(t *testing.T) {
 			require.Empty(t, runner.readRows("scan", "--prefix", "row/"))
 		})
 	}
+}
+
+// addReceiptsUntilDirectorySplits purges by long, incompressible keys until a second system shard has taken the receipts.
+func addReceiptsUntilDirectorySplits(t *testing.T, runner commandRunner) {
+	const purgeCount, keyCount, keyBytes = 12, 200, 4096
+	random, key := rand.NewChaCha8([32]byte{}), make([]byte, keyBytes/2)
+	for index := range purgeCount {
+		var batch strings.Builder
+		for range keyCount {
+			_, _ = random.Read(key) // It cannot fail.
+			fmt.Fprintf(&batch, `{"op": "delete", "key": "padding/%x"}`+"\n", key)
+		}
+		result := runner.runWithInput(batch.String(), "batch", "-", "--name", fmt.Sprint("padding-", index))
+		require.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	}
+	require.Eventually(t, func() bool {
+		return strings.Contains(runner.runWithInput("", "shard", "list").stdout, "(receipts)")
+	}, time.Minute, 50*time.Millisecond)
 }
 
 // startGoldenCluster starts the nodes at the addresses that their files name.

@@ -74,6 +74,7 @@ func NewService(options Options) *Service {
 // Start begins the periodic work, most of which only the directory's leader does. It runs on the loop.
 func (service *Service) Start() {
 	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
+	service.scheduleDirectorySplit()
 }
 
 // ServeSystem serves a request for the rows of receipts. After a recovery, it first waits until those agree with each other.
