@@ -16,6 +16,7 @@ func (cluster *cluster) runFaultPhase() {
 	cluster.scheduleRepeated(cluster.readBurstInterval, func() { cluster.sendReadBurst(cluster.drawKey()) })
 	cluster.scheduleOperatorAction()
 	cluster.scheduleMerges()
+	cluster.splitSystemShards(drawElement(cluster.random, 0, 0, 2, 4))
 	if cluster.silencesNewShards {
 		firstNewShard := identity.DirectoryShardID + 1 + identity.ShardID(cluster.shardCount)
 		cluster.dropReplicaMessages(cluster.loadDuration, firstNewShard, func(identity.NodeID) bool { return true })

@@ -39,6 +39,9 @@ func (cluster *cluster) checkRecovery() {
 		return nil
 	})
 	cluster.requireProgress(cluster.findUnerasedDisk)
+	if cluster.successor.plan != nil {
+		cluster.checkReceiptIndexes()
+	}
 	client := cluster.newClient(false, progressTimeout)
 	cluster.checkReplicas(client)
 	restoreDisk := cluster.prepareLateRestore()
