@@ -1,7 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -14,22 +18,48 @@ type CountResult struct {
 }
 
 // CountRows counts the rows of span at one timestamp. The replicas read every row and send none.
-// The client's timeout applies to each page.
+// It counts about one shard per node at a time. The client's timeout applies to each page.
 func (client *Client) CountRows(ctx context.Context, span Span, options ReadOptions) (CountResult, error) {
-	ctx = client.BindContext(ctx)
-	result := CountResult{ReadTimestamp: options.Timestamp}
-	for remaining := span.toProto(); remaining != nil; {
-		scan := &pb.ScanRequest{
-			Span: remaining, ReadTimestamp: uint64(result.ReadTimestamp), ReplicaNodeId: options.ReplicaNodeID, CountOnly: true,
-		}
-		response, err := client.fetchResponse(ctx, &pb.Request{Scan: scan}, remaining.GetKeySpan())
-		if err != nil {
-			return CountResult{}, err
-		}
-		result.RowCount += uint64(response.Scan.RowCount)
-		result.ReadTimestamp, remaining = Timestamp(response.Scan.ReadTimestamp), response.Scan.RemainingSpan
+	group, ctx := errgroup.WithContext(client.BindContext(ctx))
+	var rowCount atomic.Uint64
+	countPage := func(span *pb.Span, timestamp uint64) (*pb.ScanPage, error) {
+		scan := &pb.ScanRequest{Span: span, ReadTimestamp: timestamp, ReplicaNodeId: options.ReplicaNodeID, CountOnly: true}
+		response, err := client.fetchResponse(ctx, &pb.Request{Scan: scan}, span.GetKeySpan())
+		rowCount.Add(uint64(response.GetScan().GetRowCount()))
+		return response.GetScan(), err
 	}
-	return result, nil
+	first, err := countPage(span.toProto(), uint64(options.Timestamp))
+	group.SetLimit(max(1, len(client.listConnections())))
+	for remaining := first.GetRemainingSpan(); remaining != nil; {
+		var part *pb.Span
+		part, remaining = client.cutFirstShard(remaining)
+		group.Go(func() error {
+			for part != nil {
+				page, err := countPage(part, first.ReadTimestamp)
+				if err != nil {
+					return err
+				}
+				part = page.RemainingSpan
+			}
+			return nil
+		})
+	}
+	err = cmp.Or(err, group.Wait())
+	if err != nil {
+		return CountResult{}, err
+	}
+	return CountResult{RowCount: rowCount.Load(), ReadTimestamp: Timestamp(first.ReadTimestamp)}, nil
+}
+
+// cutFirstShard divides span at the end of its first known shard. rest is nil if nothing follows.
+func (client *Client) cutFirstShard(span *pb.Span) (first, rest *pb.Span) {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	part := client.routes.FindEdge(span.GetKeySpan(), false).Span
+	if part.ContainsSpan(span.GetKeySpan()) {
+		return span, nil
+	}
+	return pb.NewSpan(part), pb.NewSpan(keyspan.Span{Start: part.End, End: span.GetKeySpan().End})
 }
 
 // Usage is an estimate of the current rows of a span.

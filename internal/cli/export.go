@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -17,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
@@ -34,6 +33,8 @@ const (
 	// exportPageRows exceeds what fits in a page of typical rows, so pages end by size.
 	exportPageRows = 10_000
 )
+
+var errZeroRate = newInputError("--rate is 0, expected a size such as 20MiB; omit it for no limit")
 
 func init() { registerCommand(groupData, newExportCommand) }
 
@@ -54,6 +55,11 @@ type exporter struct {
 	printTime time.Time
 	// isComplete is set if the file already has its footer.
 	isComplete bool
+	// isPart is set if the file covers only a part of the span.
+	isPart bool
+	// limiter is nil without --rate. unpacedBytes counts the keys and values that it has not permitted yet.
+	limiter      *rate.Limiter
+	unpacedBytes int
 }
 
 type exportFlags struct {
@@ -61,6 +67,8 @@ type exportFlags struct {
 	timestamp              timestampFlag
 	holdDuration           durationFlag
 	isResumed, hasVersions bool
+	partCount              int
+	rate                   sizeFlag
 }
 
 func newExportCommand(app *app) *cobra.Command {
@@ -80,6 +88,12 @@ func newExportCommand(app *app) *cobra.Command {
 			if time.Duration(flags.holdDuration) < time.Second {
 				return newInputError("--hold is %s, expected at least 1s", &flags.holdDuration)
 			}
+			if command.Flags().Changed("parts") && (path == "-" || flags.partCount < 1 || flags.partCount > maxExportPartCount) {
+				return newInputError("--parts is %d, expected 1 to %d, and a directory in place of FILE", flags.partCount, maxExportPartCount)
+			}
+			if command.Flags().Changed("rate") && flags.rate == 0 {
+				return errZeroRate
+			}
 			return app.exportSpan(command.Context(), path, &flags)
 		},
 	}
@@ -88,6 +102,8 @@ func newExportCommand(app *app) *cobra.Command {
 	command.Flags().Var(&flags.holdDuration, "hold", "how long the GC hold outlasts an interrupted export")
 	command.Flags().BoolVar(&flags.hasVersions, "versions", false, "also export the deleted and overwritten versions that are kept")
 	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue the export in FILE, at its timestamp")
+	command.Flags().IntVar(&flags.partCount, "parts", 0, "write up to this many files in parallel, into the directory FILE")
+	command.Flags().Var(&flags.rate, "rate", "the most bytes of keys and values per second, such as 20MiB")
 	return command
 }
 
@@ -110,6 +126,17 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	}
 	export.clusterID = routes.ClusterId
 	app.addEndpoints(routes)
+	startTimestamp = min(startTimestamp, client.Timestamp(routes.ClockTimestamp))
+	if flags.rate > 0 {
+		export.limiter = rate.NewLimiter(rate.Limit(flags.rate), 1+int(flags.rate/10))
+	}
+	if flags.partCount > 0 {
+		return export.writeParts(ctx, path, flags, startTimestamp, routes.Routes)
+	}
+	return export.writeFile(ctx, path, flags, startTimestamp)
+}
+
+func (export *exporter) writeFile(ctx context.Context, path string, flags *exportFlags, startTimestamp client.Timestamp) (err error) {
 	var file *os.File
 	var offset int64
 	if flags.isResumed {
@@ -128,7 +155,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	}
 	isNew := export.header == nil
 	if isNew {
-		if err := export.makeHeader(ctx, client.Timestamp(flags.timestamp), min(startTimestamp, client.Timestamp(routes.ClockTimestamp))); err != nil {
+		if err := export.makeHeader(ctx, client.Timestamp(flags.timestamp), startTimestamp); err != nil {
 			return err
 		}
 	}
@@ -154,8 +181,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 		return err
 	}
 	if flags.isResumed && !export.isComplete {
-		_, err = file.Seek(offset, io.SeekStart)
-		err = cmp.Or(err, file.Truncate(offset))
+		err = truncateAt(file, offset)
 	}
 	if err == nil {
 		err = export.writeLines(ctx, isNew)
@@ -163,14 +189,25 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if err == nil && file != nil {
 		err = cmp.Or(file.Sync(), osfs.New().SyncDirectory(filepath.Dir(path)))
 	}
-	isResumable := err != nil && file != nil && !errors.Is(err, client.ErrBelowGCThreshold)
+	return export.finishExport(hold, flags, file == nil, err)
+}
+
+// truncateAt makes offset the end of file, and the position of its next write.
+func truncateAt(file *os.File, offset int64) error {
+	_, err := file.Seek(offset, io.SeekStart)
+	return cmp.Or(err, file.Truncate(offset))
+}
+
+// finishExport reports the outcome err, and releases hold unless the export can be resumed.
+func (export *exporter) finishExport(hold *renewedHold, flags *exportFlags, isOnStdout bool, err error) error {
+	isResumable := err != nil && !isOnStdout && !errors.Is(err, client.ErrBelowGCThreshold)
 	renewalError := hold.stopRenewals(isResumable)
 	if isResumable {
 		return fmt.Errorf("%w; run the command again with --resume within %s", err, &flags.holdDuration)
 	} else if err != nil {
 		return errors.Join(err, renewalError)
 	}
-	return export.printSummary(file == nil)
+	return export.printSummary(isOnStdout)
 }
 
 // lockFile excludes other exports until file is closed.
@@ -262,6 +299,9 @@ func (export *exporter) loadLine(line *rowfile.Line, span keyspan.Span, timestam
 			return errors.New("--versions must be as in the interrupted export")
 		}
 		stored, err := line.Header.GetSpan()
+		if export.isPart {
+			export.remaining, span = stored, stored
+		}
 		if err == nil && (!stored.Equal(span) || timestamp != 0 && timestamp != line.Header.ReadTimestamp) {
 			err = fmt.Errorf("the file is an export of %s at %d, which differs from the flags", export.app.formatSpan(stored), line.Header.ReadTimestamp)
 		}
@@ -280,84 +320,6 @@ func (export *exporter) loadLine(line *rowfile.Line, span keyspan.Span, timestam
 	}
 	export.rowCount++
 	return err
-}
-
-func (export *exporter) writeLine(line *rowfile.Line) error {
-	encoded, err := json.Marshal(line)
-	if err == nil {
-		_, err = export.output.Write(append(encoded, '\n'))
-	}
-	return err
-}
-
-// writeLines completes the export.
-func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error {
-	if export.isComplete {
-		return nil
-	}
-	if needsHeader {
-		if err := errors.Join(export.writeLine(&rowfile.Line{Header: export.header}), export.output.Flush()); err != nil {
-			return err
-		}
-	}
-	writeRemaining := export.writeRows
-	if export.printTime = time.Now(); export.hasVersions {
-		writeRemaining = export.writeVersions
-	}
-	if !export.remaining.IsEmpty() {
-		if err := writeRemaining(ctx); err != nil {
-			return errors.Join(err, export.output.Flush())
-		}
-	}
-	return errors.Join(export.writeLine(&rowfile.Line{Footer: &rowfile.Footer{RowCount: export.rowCount}}), export.output.Flush())
-}
-
-// writeRows requests each page while it encodes the one before.
-func (export *exporter) writeRows(ctx context.Context) error {
-	type result struct {
-		page client.Page
-		err  error
-	}
-	results := make(chan result, 1)
-	requestPage := func(span client.Span) {
-		options := client.ScanOptions{Timestamp: client.Timestamp(export.header.ReadTimestamp), Limit: exportPageRows}
-		export.cluster.ScanPageAsync(ctx, span, options, func(page client.Page, err error) { results <- result{page, err} })
-	}
-	requestPage(toClientSpan(export.remaining))
-	for {
-		next := <-results
-		if next.err != nil {
-			return next.err
-		}
-		if next.page.HasMore {
-			requestPage(next.page.Remaining)
-		}
-		for _, row := range next.page.Rows {
-			if err := export.writeRow(&rowfile.Line{Timestamp: uint64(row.Timestamp)}, row.Key, row.Value); err != nil {
-				return err
-			}
-		}
-		if !next.page.HasMore {
-			return nil
-		}
-		export.printProgress(next.page.Remaining.Start)
-	}
-}
-
-// writeRow completes line with key and value, and writes it.
-func (export *exporter) writeRow(line *rowfile.Line, key, value []byte) error {
-	line.Key, line.KeyHex = rowfile.EncodeData(key)
-	line.Value, line.ValueHex = rowfile.EncodeData(value)
-	export.rowCount++
-	return export.writeLine(line)
-}
-
-func (export *exporter) printProgress(nextKey []byte) {
-	if time.Since(export.printTime) >= progressInterval {
-		export.printTime = time.Now()
-		export.app.printProgress("Exported %s, up to %.80s.", formatCount(export.rowCount, "row"),
-			export.app.formatData(bytes.TrimSuffix(nextKey, []byte{0})))
-	}
 }
 
 func (export *exporter) printSummary(isOnStdout bool) error {

@@ -28,7 +28,9 @@ func (export *exporter) writeVersions(ctx context.Context) error {
 			}
 		}
 		if request = page.NextRequest; request != nil {
-			export.printProgress(request.Span.Start)
+			if err := export.finishPage(ctx, request.Span.Start); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

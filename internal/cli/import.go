@@ -99,7 +99,7 @@ func (flags *importFlags) validateFlags(command *cobra.Command, paths []string) 
 	case len(flags.undonePurges) > pb.MaxUndonePurgeCount:
 		return newInputError("--undo is given %d times, above the limit of %d", len(flags.undonePurges), pb.MaxUndonePurgeCount)
 	case set.Changed("rate") && flags.rate == 0:
-		return newInputError("--rate is 0, expected a size such as 20MiB; omit it for no limit")
+		return errZeroRate
 	case flags.options.SkipCount > 0 && len(paths) > 1:
 		return newInputError("--skip-rows needs a single FILE, but %d are given", len(paths))
 	case slices.Contains(paths[slices.Index(paths, "-")+1:], "-"):

@@ -1,18 +1,25 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func init() {
 	registerCommand(groupData, newCountCommand)
 	registerCommand(groupData, newUsageCommand)
 }
+
+// countHoldSeconds is how long a hold outlasts a killed count.
+const countHoldSeconds = 300
 
 type countRecord struct {
 	RowCount      uint64           `json:"row_count"`
@@ -42,7 +49,7 @@ func newCountCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := cluster.CountRows(command.Context(), toClientSpan(span),
+			result, err := app.countRows(command.Context(), cluster, span,
 				client.ReadOptions{Timestamp: client.Timestamp(read.timestamp), ReplicaNodeID: read.replicaNodeID})
 			if err != nil {
 				return err
@@ -55,6 +62,32 @@ func newCountCommand(app *app) *cobra.Command {
 	spans.addTo(command)
 	read.addTo(command)
 	return command
+}
+
+// countRows keeps the timestamp of a count that outlasts progressInterval readable with a hold.
+func (app *app) countRows(ctx context.Context, cluster *client.Client, span keyspan.Span, options client.ReadOptions) (client.CountResult, error) {
+	ctx = cluster.BindContext(ctx)
+	page, err := cluster.ScanPage(ctx, toClientSpan(span),
+		client.ScanOptions{Timestamp: options.Timestamp, ReplicaNodeID: options.ReplicaNodeID, Limit: 1, KeysOnly: true})
+	if err != nil {
+		return client.CountResult{}, err
+	}
+	options.Timestamp = page.ReadTimestamp
+	holds := make(chan *renewedHold, 1)
+	timer := time.AfterFunc(progressInterval, func() {
+		hold, err := app.keepHold(ctx, &pb.CreateHoldRequest{
+			Name: makeHoldName("count"), Span: pb.NewSpan(span), Timestamp: uint64(options.Timestamp), DurationSeconds: countHoldSeconds,
+		})
+		if err != nil {
+			app.printProgress("The count has no hold, and fails if its timestamp leaves the history: %v", err)
+		}
+		holds <- hold
+	})
+	result, err := cluster.CountRows(ctx, toClientSpan(span), options)
+	if !timer.Stop() {
+		_ = (<-holds).stopRenewals(false) // A failed renewal matters only if it has failed the count.
+	}
+	return result, err
 }
 
 func newUsageCommand(app *app) *cobra.Command {

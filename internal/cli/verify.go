@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -22,9 +23,11 @@ type verifyReport struct {
 	// IsConsistent is true if every replica was read and all agree.
 	IsConsistent  bool   `json:"is_consistent"`
 	ReadTimestamp uint64 `json:"read_timestamp,string"`
-	ShardCount    int    `json:"shard_count"`
-	ReplicaCount  int    `json:"replica_count"`
-	RowCount      uint64 `json:"row_count"`
+	// LastReadTimestamp exceeds ReadTimestamp if the comparison has outlasted the history.
+	LastReadTimestamp uint64 `json:"last_read_timestamp,string"`
+	ShardCount        int    `json:"shard_count"`
+	ReplicaCount      int    `json:"replica_count"`
+	RowCount          uint64 `json:"row_count"`
 	// MismatchCount counts shards, and UnreadCount replicas. Only these counts include the directory.
 	MismatchCount int `json:"mismatch_count"`
 	UnreadCount   int `json:"unread_count"`
@@ -126,7 +129,8 @@ func (report *verifyReport) addShard(shard *pb.ShardVerification) {
 		isMismatch = isMismatch || !bytes.Equal(first.Hash, replica.Hash) || first.RowCount != replica.RowCount
 	}
 	if !identity.ShardID(shard.ShardId).IsSystem() {
-		report.ReadTimestamp = shard.ReadTimestamp
+		report.ReadTimestamp = min(cmp.Or(report.ReadTimestamp, shard.ReadTimestamp), shard.ReadTimestamp)
+		report.LastReadTimestamp = max(report.LastReadTimestamp, shard.ReadTimestamp)
 		report.ShardCount++
 		report.ReplicaCount += replicaCount
 		report.RowCount += first.GetRowCount()
@@ -151,6 +155,9 @@ func (report *verifyReport) print(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "%s: compared %s of %s, with %s, at %s.\n", verdict, formatCount(report.ReplicaCount, "replica"),
 		formatCount(report.ShardCount, "shard"), formatCount(report.RowCount, "row"), formatTimestamp(report.ReadTimestamp))
+	if report.LastReadTimestamp > report.ReadTimestamp {
+		fmt.Fprintf(writer, "That timestamp left the history, so later shards were compared at up to %s.\n", formatTimestamp(report.LastReadTimestamp))
+	}
 	if len(report.Problems) > 0 {
 		printRow(writer, "\nSHARD", "NODE", "RESULT")
 	}

@@ -3,6 +3,10 @@ package rowfile
 import (
 	"encoding/hex"
 	"fmt"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -56,4 +60,36 @@ func (header *Header) GetSpan() (span keyspan.Span, err error) {
 		span.End, err = hex.DecodeString(header.EndHex)
 	}
 	return span, err
+}
+
+// CopyWithSpan returns a copy of header for span.
+func (header *Header) CopyWithSpan(span keyspan.Span) *Header {
+	copied := *header
+	copied.StartHex, copied.EndHex = hex.EncodeToString(span.Start), hex.EncodeToString(span.End)
+	return &copied
+}
+
+// AppendRow appends the line of one row. The timestamps of line that are not zero follow key and value.
+func AppendRow(buffer, key, value []byte, line *Line) []byte {
+	buffer = appendData(appendData(buffer, `{"key`, key), `,"value`, value)
+	appendTimestamp := func(prefix string, timestamp uint64) {
+		if timestamp != 0 {
+			buffer = append(strconv.AppendUint(append(buffer, prefix...), timestamp, 10), '"')
+		}
+	}
+	appendTimestamp(`,"timestamp":"`, line.Timestamp)
+	appendTimestamp(`,"loaded_timestamp":"`, line.LoadedTimestamp)
+	appendTimestamp(`,"deleted_timestamp":"`, line.DeletedTimestamp)
+	appendTimestamp(`,"overwritten_timestamp":"`, line.OverwrittenTimestamp)
+	return append(buffer, "}\n"...)
+}
+
+// appendData completes the field that prefix begins: with text if data is UTF-8, and otherwise in hexadecimal.
+func appendData(buffer []byte, prefix string, data []byte) []byte {
+	buffer = append(buffer, prefix...)
+	if !utf8.Valid(data) {
+		return append(hex.AppendEncode(append(buffer, `_hex":"`...), data), '"')
+	}
+	buffer, _ = jsontext.AppendQuote(append(buffer, `":`...), data) // Only invalid UTF-8 fails.
+	return buffer
 }

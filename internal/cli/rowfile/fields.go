@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,14 +21,6 @@ func DecodeLine(line []byte, record any) error {
 		return fmt.Errorf("expected one JSON object with the documented fields on each line: %w", err)
 	}
 	return nil
-}
-
-// EncodeData returns data as text if it is UTF-8, and otherwise in hexadecimal.
-func EncodeData(data []byte) (text, exactHex *string) {
-	if utf8.Valid(data) {
-		return new(string(data)), nil
-	}
-	return nil, new(hex.EncodeToString(data))
 }
 
 // DecodeData returns the bytes of the fields name and name_hex, of which one is required. With isHex, both are hexadecimal.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,10 +27,12 @@ const (
 
 // verification is one Verify call.
 type verification struct {
-	server        *Server
-	startTime     time.Time
-	readTimestamp uint64
-	isSystem      bool
+	server    *Server
+	startTime time.Time
+	// readTimestamp is replaced when it leaves the history, unless the caller has chosen it.
+	readTimestamp     atomic.Uint64
+	hasFixedTimestamp bool
+	isSystem          bool
 	// mutex serializes stream.Send.
 	mutex  sync.Mutex
 	stream grpc.ServerStreamingServer[pb.ShardVerification]
@@ -44,15 +47,11 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 		return failure
 	}
 	group, ctx := errgroup.WithContext(stream.Context())
-	job := &verification{server: server, startTime: time.Now(), readTimestamp: request.ReadTimestamp, stream: stream}
-	if job.readTimestamp == 0 {
-		highest, err := guard.CallOnLoop(ctx, server.Loop, func(done func(hlc.Timestamp, *pb.Error)) {
-			server.Node.Coordinator.FindHighestTimestamp(span.GetKeySpan(), done)
-		})
-		if err != nil {
-			return err
-		}
-		job.readTimestamp = uint64(highest)
+	job := &verification{server: server, startTime: time.Now(), hasFixedTimestamp: request.ReadTimestamp != 0, stream: stream}
+	if job.hasFixedTimestamp {
+		job.readTimestamp.Store(request.ReadTimestamp)
+	} else if err := job.renewTimestamp(ctx, span.GetKeySpan()); err != nil {
+		return err
 	}
 	// One shard for every five nodes keeps about one digest running on each node.
 	memberCount, err := guard.CallOnLoop(ctx, server.Loop, func(done func(int, *pb.Error)) { done(len(server.listMembers()), nil) })
@@ -61,7 +60,7 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	}
 	group.SetLimit(1 + memberCount/pb.DefaultReplicationFactor)
 	err = job.forEachShard(ctx, span.GetKeySpan(), func(route *pb.Route, part keyspan.Span) error {
-		group.Go(func() error { return job.verifyShard(ctx, route, part, time.Time{}) })
+		group.Go(func() error { return job.verifyWithinHistory(ctx, route, part) })
 		return nil
 	})
 	if groupError := group.Wait(); groupError != nil {
@@ -73,13 +72,42 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	return (&verification{server: server, startTime: time.Now(), isSystem: true, stream: stream}).verifySystemShards(stream.Context())
 }
 
+// renewTimestamp sets readTimestamp to one that covers every write in span.
+func (job *verification) renewTimestamp(ctx context.Context, span keyspan.Span) error {
+	highest, err := guard.CallOnLoop(ctx, job.server.Loop, func(done func(hlc.Timestamp, *pb.Error)) {
+		if coordinator := job.server.Node.Coordinator; job.isSystem {
+			coordinator.FindHighestSystemTimestamp(done)
+		} else {
+			coordinator.FindHighestTimestamp(span, done)
+		}
+	})
+	if err == nil {
+		job.readTimestamp.Store(uint64(highest))
+	}
+	return err
+}
+
+// verifyWithinHistory repeats verifyShard at a new timestamp, if the job's has left the history.
+func (job *verification) verifyWithinHistory(ctx context.Context, route *pb.Route, span keyspan.Span) error {
+	const maxAttemptCount = 4 // One shard alone may outlast the history.
+	for attemptCount := 1; ; attemptCount++ {
+		err := job.verifyShard(ctx, route, span, time.Time{})
+		if job.hasFixedTimestamp || attemptCount == maxAttemptCount || pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD {
+			return err
+		}
+		err = job.renewTimestamp(ctx, span)
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // verifySystemShards reports the failure to find a timestamp as that of each voter.
 func (job *verification) verifySystemShards(ctx context.Context) error {
-	highest, err := guard.CallOnLoop(ctx, job.server.Loop, job.server.Node.Coordinator.FindHighestSystemTimestamp)
-	job.readTimestamp = uint64(highest)
+	err := job.renewTimestamp(ctx, keyspan.Span{})
 	return job.forEachShard(ctx, keyspan.Span{}, func(route *pb.Route, span keyspan.Span) error {
 		if err == nil {
-			return job.verifyShard(ctx, route, span, time.Time{})
+			return job.verifyWithinHistory(ctx, route, span)
 		}
 		result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span)}
 		for _, voter := range placement.GetVoters(route.Shard) {
@@ -120,7 +148,7 @@ func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, vi
 // verifyShard sends the digests of span. It retries with new routes until retryDeadline, which
 // is zero for the first attempt.
 func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span keyspan.Span, retryDeadline time.Time) error {
-	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp}
+	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp.Load()}
 	digests, err := guard.CallOnLoop(ctx, job.server.Loop, func(done func([]*pb.ReplicaDigest, *pb.Error)) {
 		voters := placement.GetVoters(route.Shard)
 		job.server.Node.Store.Verifier.CollectDigests(ctx, voters, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
