@@ -75,7 +75,7 @@ func (machine *Machine) SetActiveClientLimit(limit int) {
 
 // ResultStats describes a machine's deduplication results.
 type ResultStats struct {
-	// MemoryBytes is an estimate. It includes the segments that other parts of a split share.
+	// MemoryBytes is an estimate. It omits the segments that the shard shares with its parent.
 	MemoryBytes int64
 	// UnpublishedBytes is the size of the segments that the next checkpoint or split must write, or frees.
 	UnpublishedBytes int64
@@ -86,6 +86,10 @@ func (machine *Machine) GetResultStats() ResultStats {
 	table := &machine.results
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	return table.getStats()
+}
+
+func (table *resultTable) getStats() ResultStats {
 	activeBytes := int64(table.clients.count)*activeClientBytes + int64(table.extraBlockCount)*resultBlockBytes
 	return ResultStats{MemoryBytes: activeBytes + table.sealed.getMemoryBytes(), UnpublishedBytes: table.sealed.unpublishedBytes}
 }

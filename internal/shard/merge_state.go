@@ -26,8 +26,11 @@ func (machine *Machine) ExportFrozenMetadata(frozen *State) (metadata []byte) {
 
 // EstimateMetadataBytes estimates the size of the seals and the deduplication results.
 func (machine *Machine) EstimateMetadataBytes() int64 {
-	byteCount := machine.GetResultStats().MemoryBytes
-	for _, segment := range machine.GetState().Seals.ListSegments() {
+	table := &machine.results
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	byteCount := table.getStats().MemoryBytes - table.sealed.getMemoryBytes()
+	for _, segment := range append(table.sealed.listStoredSegments(), machine.GetState().Seals.ListSegments()...) {
 		byteCount += int64(len(segment.Data))
 	}
 	return byteCount

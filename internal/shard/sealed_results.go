@@ -43,6 +43,8 @@ type segmentSlot struct {
 	// supersededBits marks the records that are not live.
 	supersededBits [maxSegmentClientCount / 64]uint64
 	liveCount      int
+	// isInherited is set if the memory of the segment counts for the parent of a split.
+	isInherited bool
 }
 
 func (slot *segmentSlot) isLive(position int) bool {
@@ -192,6 +194,9 @@ func (sealed *sealedResults) shareSegments() (shared sealedResults) {
 	for index, group := range sealed.groups {
 		sealed.groups[index].isShared = true
 		group.slots, group.isShared = slices.Clone(group.slots), true
+		for slotIndex := range group.slots {
+			group.slots[slotIndex].isInherited = true
+		}
 		shared.groups = append(shared.groups, group)
 	}
 	return shared
@@ -199,7 +204,9 @@ func (sealed *sealedResults) shareSegments() (shared sealedResults) {
 
 func (sealed *sealedResults) getMemoryBytes() (memoryBytes int64) {
 	for slot := range sealed.listSlots {
-		memoryBytes += int64(len(slot.stored.Data) + sealedClientIndexBytes*len(slot.clientIDs))
+		if !slot.isInherited {
+			memoryBytes += int64(len(slot.stored.Data) + sealedClientIndexBytes*len(slot.clientIDs))
+		}
 	}
 	return memoryBytes
 }
