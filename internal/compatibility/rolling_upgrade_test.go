@@ -29,6 +29,18 @@ var gateChecks = []struct {
 	check func(upgrade *rollingUpgrade, isEnabled bool) error
 }{
 	{version.VersionFile, (*rollingUpgrade).checkVersionFiles},
+	{version.ShardMerges, (*rollingUpgrade).checkMerge},
+}
+
+func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
+	err := upgrade.runTidemark("shard", "merge", "2")
+	switch {
+	case isEnabled:
+		return err
+	case err == nil:
+		return errors.New("two shards have merged, expected a refusal")
+	}
+	return nil
 }
 
 func (upgrade *rollingUpgrade) checkVersionFiles(isEnabled bool) error {

@@ -134,7 +134,10 @@ func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
 		var statuses []*pb.ShardInfo
 		for _, route := range slices.Concat(options.SystemRoutes.List(keyspan.Span{}), options.Routes.List(keyspan.Span{})) {
 			usage := usages[route.Shard.Id]
-			statuses = append(statuses, &pb.ShardInfo{Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate())})
+			statuses = append(statuses, &pb.ShardInfo{
+				Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate()),
+				IsMerging: usage.GetIsMerging(), IsManuallySplit: usage.GetIsManuallySplit(),
+			})
 		}
 		done(statuses)
 	})

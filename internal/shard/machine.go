@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -62,6 +63,9 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 		state := &State{
 			Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: clusterVersion,
 			FirstPointDelete: hlc.MaxTimestamp, FirstRangeDelete: hlc.MaxTimestamp, Exposure: new(Exposure),
+		}
+		if len(descriptor.Start) > 0 && version.ShardMerges.IsEnabled(state.ClusterVersion) {
+			state.Boundary = &shardpb.Boundary{IsManual: true}
 		}
 		specs[index] = makeTreeSpec(replica.GetReplicaID(), state, new(resultTable))
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -222,5 +224,109 @@ func TestOldDisksDoNotReviveAMergedSource(t *testing.T) {
 		scenario.requireCondition(func() bool { return scenario.findProblem() == nil })
 		assert.Len(scenario.t, scenario.listDataShards(), 1)
 		assert.False(scenario.t, scenario.hasRow(scenario.machines[0], 9))
+	})
+}
+
+func configureAutomaticMerges(parameters *parameters) {
+	shortenHistory(parameters)
+	parameters.mergesAutomatically = true
+}
+
+func TestPreSplitOutlastsAPurgeBeforeItsData(t *testing.T) {
+	runScenario(t, func(parameters *parameters) {
+		configureAutomaticMerges(parameters)
+		parameters.shardCount, parameters.historyDuration = 2, 5*time.Second
+	}, func(scenario *scenario) {
+		scenario.splitAt(7)
+		scenario.purgeAll()
+		scenario.runFor(time.Minute)
+		assert.Len(scenario.t, scenario.listDataShards(), 3)
+	})
+}
+
+// A channel appends and trims. Point deletes leave its boundaries to the merges by size.
+func TestShardCountFollowsTheData(t *testing.T) {
+	for name, usesPurges := range map[string]bool{"purges": true, "point deletes": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, 0, func(parameters *parameters) {
+				configureAutomaticMerges(parameters)
+				parameters.splitBytes, parameters.budgets.SegmentBytes = 256<<10, 64<<10
+			}, func(scenario *scenario) { scenario.appendAndTrim(usesPurges) })
+		})
+	}
+}
+
+func (scenario *scenario) appendAndTrim(usesPurges bool) {
+	const messageCount, retainedCount = 240, 24
+	gateway := scenario.machines[0]
+	makeMessageKey := func(index int) []byte { return fmt.Appendf(nil, "message/%04d", index) }
+	deleteMessage := func(index int) {
+		write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeMessageKey(index), Delete: true}}}
+		if usesPurges {
+			write = &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{Start: makeMessageKey(0), End: makeMessageKey(index + 1)})}}
+		}
+		require.Nil(scenario.t, scenario.tryWrite(write))
+	}
+	maxShardCount := 0
+	for index := range messageCount + retainedCount {
+		if index < messageCount {
+			value := make([]byte, 32<<10)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value) // It cannot fail.
+			require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeMessageKey(index), Value: value}}}))
+		}
+		if index >= retainedCount {
+			deleteMessage(index - retainedCount)
+		}
+		scenario.runFor(time.Second)
+		maxShardCount = max(maxShardCount, len(scenario.listDataShards()))
+	}
+	scenario.runFor(time.Minute)
+	var splitCount uint64
+	for _, observer := range scenario.machines {
+		splitCount += observer.node.Directory.GetStats().SplitCount
+		assert.Equal(scenario.t, len(scenario.listShards()), observer.node.Directory.CountReplicas()[gateway.id])
+	}
+	assert.Greater(scenario.t, splitCount, uint64(40))
+	assert.Less(scenario.t, maxShardCount, 16)
+	assert.Len(scenario.t, scenario.listDataShards(), 1)
+}
+
+func TestBoundaryStaysWhileItsPurgedSpanHasARow(t *testing.T) {
+	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
+		scenario.splitAt(5)
+		scenario.putEveryKey()
+		receipt := scenario.purgeKeys(3, 8)
+		scenario.putKey(6, 1)
+		scenario.requireErasure(receipt)
+		shards := scenario.listDataShards()
+		require.Len(scenario.t, shards, 2)
+		assert.Equal(scenario.t, makeKey(5), shards[1].Start)
+		assert.Zero(scenario.t, scenario.machines[0].findReplica(shards[1].GetShardID()).GetState().Boundary.PurgeTimestamp)
+	})
+}
+
+// Rows remain on both sides, so the source first splits at the purge's end.
+func TestPurgedBoundaryLeavesEveryFile(t *testing.T) {
+	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
+		scenario.putEveryKey()
+		key := append(makeKey(3), "/customer-name/"...)
+		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}))
+		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+			scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(key, done) })
+		}))
+		countKeys := func() (count int) {
+			for _, holder := range scenario.machines {
+				count += holder.countValue(key[len(key)-len(marker{}):])
+			}
+			return count
+		}
+		require.NotZero(scenario.t, countKeys())
+		scenario.requireErasure(scenario.purgeKeys(3, 4))
+		shards := scenario.listDataShards()
+		require.Len(scenario.t, shards, 2)
+		assert.Equal(scenario.t, makeKey(4), shards[1].Start)
+		scenario.runFor(scenario.erasureDeadline)
+		assert.Zero(scenario.t, countKeys())
 	})
 }

@@ -1,4 +1,4 @@
-// Package balancer measures the shards that one node leads, splits them by size and load, and transfers leaderships
+// Package balancer measures the shards that one node leads, splits and merges them by size and load, and transfers leaderships
 // between the node and its peers. It runs on the node's loop.
 package balancer
 
@@ -13,12 +13,13 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
-	// The cluster's mean lags a node's own load by one report, so a split by load waits this many runs.
-	hotRunCount   = 2
-	stuckRunCount = unevenRunCount
+	// A split by load waits this many runs. A burst outlasts itself in the moving average, but not in the last sample.
+	hotRunCount   = 5
+	stuckRunCount = hotRunCount
 	// unevenRunCount is how many consecutive runs see a small imbalance before leaderships move.
 	unevenRunCount      = 4
 	sizeSplitInterval   = 10 * time.Second
@@ -83,9 +84,12 @@ func (balancer *Balancer) Run(leaders []store.ReplicaInfo) {
 	shards := slices.DeleteFunc(leaders, func(replica store.ReplicaInfo) bool {
 		shardID := replica.Descriptor.GetShardID()
 		return shardID == identity.DirectoryShardID || balancer.splitting[shardID] ||
-			!balancer.meter.isMeasured(shardID) || placement.IsChanging(replica.Descriptor)
+			!balancer.meter.isMeasured(shardID) || placement.IsChanging(replica.Descriptor) || balancer.options.Merger.IsMerging(shardID)
 	})
 	balancer.splitBySize(shards)
+	if !balancer.options.DisableMerges && version.ShardMerges.IsEnabled(balancer.options.GetClusterVersion()) {
+		balancer.offerMerges(shards)
+	}
 	if balancer.options.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
 		return
 	}
@@ -129,9 +133,7 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 	maps.DeleteFunc(balancer.nextSizeSplitTimes, func(_ identity.ShardID, next time.Duration) bool { return next <= now })
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
-		isTooLarge := uint64(replica.Bytes) > options.SplitBytes || (!options.DisableBalancing &&
-			placement.IsTooLargeToBalance(uint64(replica.Bytes), balancer.clusterLoad.GetMeanBytes(),
-				int(balancer.clusterLoad.GetNodeCount()), replica.Descriptor.CountVoters()))
+		isTooLarge := balancer.isTooLarge(uint64(replica.Bytes), replica.Descriptor)
 		if _, mustWait := balancer.nextSizeSplitTimes[shardID]; !isTooLarge || mustWait || len(balancer.splitting) >= maxActiveSplitCount {
 			continue
 		}
@@ -140,7 +142,7 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 			delete(balancer.splitting, shardID)
 			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
 			if len(key) > 0 && (uint64(replica.Bytes) > options.SplitBytes || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
-				balancer.SplitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
+				balancer.SplitShard(shardID, [][]byte{key}, splitBySize, func([]identity.ShardID, *pb.Error) {})
 			}
 		})
 	}
@@ -152,11 +154,13 @@ func (balancer *Balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfe
 	var hotIDs, divisibleIDs []identity.ShardID
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
+		if !balancer.relievesBusyNode(replica.Descriptor) {
+			continue
+		}
 		if placement.IsHotShard(getRate(shardID), mean) {
 			hotIDs = append(hotIDs, shardID)
 		}
-		if placement.IsDivisible(getRate(shardID), mean) &&
-			placement.NeedsFinerShards(balancer.meter.load, balancer.getVoterLoad(replica.Descriptor)) {
+		if placement.NeedsFinerShards(balancer.meter.load, balancer.getVoterLoad(replica.Descriptor)) {
 			divisibleIDs = append(divisibleIDs, shardID)
 		}
 	}
@@ -190,7 +194,7 @@ func (balancer *Balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
 	if len(key) == 0 {
 		return false
 	}
-	balancer.SplitShard(shardID, [][]byte{key}, "load", func([]identity.ShardID, *pb.Error) {})
+	balancer.SplitShard(shardID, [][]byte{key}, splitByLoad, func([]identity.ShardID, *pb.Error) {})
 	return true
 }
 
@@ -212,7 +216,7 @@ func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, re
 		for index := range childIDs {
 			childIDs[index] = shardID.MakeChildID(response.FirstShardId + uint64(index))
 		}
-		balancer.options.Store.Split(shardID, keys, childIDs, func(failure *pb.Error) {
+		balancer.options.Store.SplitWithBoundary(shardID, keys, childIDs, balancer.makeBoundary(reason), func(failure *pb.Error) {
 			delete(balancer.splitting, shardID)
 			if failure == nil {
 				balancer.stats.SplitCount++

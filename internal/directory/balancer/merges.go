@@ -44,8 +44,7 @@ func (balancer *Balancer) isTooLarge(byteCount uint64, descriptor *pb.ShardDescr
 // offerMerges offers a shard to the one before it if it is small and quiet, or starts at a purged key.
 func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 	now, offerCount := balancer.options.Clock.GetMonotonicTime(), 0
-	for _, index := range balancer.options.Random.Perm(len(shards)) { // Only maxOfferCount get a turn.
-		source := shards[index]
+	for _, source := range shards {
 		id := source.Descriptor.GetShardID()
 		usage := balancer.meter.shards[id]
 		if usage == nil || now < usage.nextOfferTime {

@@ -170,9 +170,11 @@ func (meter *Meter) TakeChanges(replicas []store.ReplicaInfo) (changes []*direct
 		}
 		usage := meter.shards[shardID]
 		if usage.reported == nil || hasChanged(float64(usage.reported.Bytes), float64(replica.Bytes), reportedByteChange) ||
-			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) {
+			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) ||
+			usage.reported.IsMerging != replica.IsMerging {
 			usage.reported = &directorypb.ShardUsage{
 				ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate),
+				IsMerging: replica.IsMerging, IsManuallySplit: replica.Boundary.GetIsManual(),
 			}
 			changes = append(changes, usage.reported)
 		}

@@ -23,7 +23,6 @@ type Store interface {
 	GetRequestSampler(id identity.ShardID) *requestsample.Sampler
 	FindSplitKey(id identity.ShardID, done func(key []byte))
 	GetLoadSplitKey(id identity.ShardID) []byte
-	Split(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, done func(*pb.Error))
 	DescribeReplica(id identity.ShardID) store.ReplicaInfo
 	SplitWithBoundary(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, boundary *shardpb.Boundary, done func(*pb.Error))
 	PrepareToLead(ids []identity.ShardID, done func())

@@ -1553,12 +1553,15 @@ func (x *VerifiedReplica) GetReplicaId() uint64 {
 
 // ShardUsage is measured by the shard's leader.
 type ShardUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	RequestRate   float32                `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ShardId     uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Bytes       uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	RequestRate float32                `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// As in ShardInfo.
+	IsMerging       bool `protobuf:"varint,60,opt,name=is_merging,json=isMerging,proto3" json:"is_merging,omitempty"`
+	IsManuallySplit bool `protobuf:"varint,61,opt,name=is_manually_split,json=isManuallySplit,proto3" json:"is_manually_split,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -1610,6 +1613,20 @@ func (x *ShardUsage) GetRequestRate() float32 {
 		return x.RequestRate
 	}
 	return 0
+}
+
+func (x *ShardUsage) GetIsMerging() bool {
+	if x != nil {
+		return x.IsMerging
+	}
+	return false
+}
+
+func (x *ShardUsage) GetIsManuallySplit() bool {
+	if x != nil {
+		return x.IsManuallySplit
+	}
+	return false
 }
 
 type LeaderHint struct {
@@ -3144,12 +3161,15 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"`\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xab\x01\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12!\n" +
-	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\"T\n" +
+	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12\x1d\n" +
+	"\n" +
+	"is_merging\x18< \x01(\bR\tisMerging\x12*\n" +
+	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\"T\n" +
 	"\n" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
