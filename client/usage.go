@@ -22,20 +22,24 @@ type CountResult struct {
 func (client *Client) CountRows(ctx context.Context, span Span, options ReadOptions) (CountResult, error) {
 	group, ctx := errgroup.WithContext(client.BindContext(ctx))
 	var rowCount atomic.Uint64
-	countPage := func(span *pb.Span, timestamp uint64) (*pb.ScanPage, error) {
-		scan := &pb.ScanRequest{Span: span, ReadTimestamp: timestamp, ReplicaNodeId: options.ReplicaNodeID, CountOnly: true}
+	countPage := func(span *pb.Span, timestamp uint64, limit uint32) (*pb.ScanPage, error) {
+		scan := &pb.ScanRequest{Span: span, ReadTimestamp: timestamp, ReplicaNodeId: options.ReplicaNodeID, CountOnly: true, Limit: limit}
 		response, err := client.fetchResponse(ctx, &pb.Request{Scan: scan}, span.GetKeySpan())
 		rowCount.Add(uint64(response.GetScan().GetRowCount()))
 		return response.GetScan(), err
 	}
-	first, err := countPage(span.toProto(), uint64(options.Timestamp))
+	var firstLimit uint32
+	if _, rest := client.cutFirstShard(span.toProto()); rest != nil { // The first page then only fixes the timestamp.
+		firstLimit = 1
+	}
+	first, err := countPage(span.toProto(), uint64(options.Timestamp), firstLimit)
 	group.SetLimit(max(1, len(client.listConnections())))
 	for remaining := first.GetRemainingSpan(); remaining != nil; {
 		var part *pb.Span
 		part, remaining = client.cutFirstShard(remaining)
 		group.Go(func() error {
 			for part != nil {
-				page, err := countPage(part, first.ReadTimestamp)
+				page, err := countPage(part, first.ReadTimestamp, 0)
 				if err != nil {
 					return err
 				}
