@@ -79,8 +79,10 @@ func listOppositeChanges() [][2]changeCall {
 func TestEveryChangingMethodHasAFence(t *testing.T) {
 	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|WaitFor|Probe)`)
 	// No later call reverses these. The writes of a stream are those of Write. A load is ordered by its as-of time.
+	// A merge names its source, whose ID no split creates again.
 	irreversible := []string{
-		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
+		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "MergeShard",
+		"FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {
