@@ -8,8 +8,12 @@ import (
 	"github.com/wilvane/tidemark/internal/visibility"
 )
 
-// emptyGroupWork is the cost of seeking a group that yields no version.
-const emptyGroupWork = 8
+const (
+	// emptyGroupWork is the cost of seeking a group that yields no version.
+	emptyGroupWork = 8
+	// A cursor yields a placeholder after omitting maxOmittedGroupCount groups.
+	maxOmittedGroupCount = 64
+)
 
 // groupCursor yields the versions that a region shows at a timestamp. It reads each group from those buffers
 // and tables whose timestamps overlap the group's.
@@ -26,9 +30,9 @@ type groupCursor struct {
 	buffers []timedBuffer
 	tables  []liveTable
 
-	// Groups within hiddenInterval that hiddenCutoff covers are omitted.
-	hiddenInterval keyspan.Span
-	hiddenCutoff   hlc.Timestamp
+	// Once the scan has met a version that a newer tombstone hides, the cursor omits whole groups that those hide.
+	tombstones       tombstone.Cursor
+	checksTombstones bool
 
 	// members reads group if that has several keys, and is otherwise nil.
 	group   visibility.Group
@@ -52,6 +56,7 @@ type timedBuffer struct {
 func (cursor *groupCursor) open(input *mergeInput, filter *table.ScanFilter) {
 	cursor.region, cursor.since, cursor.timestamp = input.region, input.since, min(input.timestamp, input.region.ValidThrough)
 	cursor.mode, cursor.readMode, cursor.filter, cursor.tables = input.mode, input.readMode, filter, input.tables
+	cursor.tombstones = input.tombstones.NewCursorAfter(input.region.ValidThrough, input.timestamp)
 	for _, buffer := range input.buffers {
 		lowest, highest := buffer.getTimestampRange()
 		cursor.buffers = append(cursor.buffers, timedBuffer{buffer, lowest, highest})
@@ -71,16 +76,18 @@ func (cursor *groupCursor) Next() *table.Entry {
 		return entry
 	}
 	group := &cursor.group
-	for cursor.err == nil && cursor.groups.NextGroup(group) {
-		if group.LastCommit <= cursor.since || cursor.isGroupHidden() {
+	for groupCount := 1; cursor.err == nil && cursor.groups.NextGroup(group); groupCount++ {
+		if group.LastCommit > cursor.since && !cursor.isGroupHidden() {
+			entry := cursor.enterGroup()
+			if entry != nil {
+				return entry
+			}
+			cursor.filter.ExcessWork += emptyGroupWork // A compaction may have removed the versions.
+		} else if groupCount%maxOmittedGroupCount == 0 {
+			cursor.filter.ExcessWork += maxOmittedGroupCount
+		} else {
 			continue
 		}
-		entry := cursor.enterGroup()
-		if entry != nil {
-			return entry
-		}
-		// A compaction may have removed the versions. The placeholder lets the scan end at its work limit.
-		cursor.filter.ExcessWork += emptyGroupWork
 		if cursor.err == nil && cursor.span.ContainsKey(group.FirstKey) {
 			cursor.entry = table.MakePlaceholder(group.FirstKey, cursor.mode == table.ModeReverse)
 			return &cursor.entry
@@ -126,7 +133,7 @@ func (cursor *groupCursor) selectSources(since, through hlc.Timestamp) ([]*write
 }
 
 func (cursor *groupCursor) nextMember() (entry *table.Entry) {
-	if cursor.members != nil && !cursor.isGroupHidden() {
+	if cursor.members != nil {
 		entry = cursor.members.nextEntry()
 	}
 	if entry == nil {
@@ -142,14 +149,13 @@ func (cursor *groupCursor) closeMembers() {
 	}
 }
 
-// SkipHidden lets Next omit the groups in interval that cutoff covers.
-func (cursor *groupCursor) SkipHidden(interval keyspan.Span, cutoff hlc.Timestamp) {
-	cursor.hiddenInterval, cursor.hiddenCutoff = interval, cutoff
-}
+// SkipHidden lets Next omit the groups that tombstones hide.
+func (cursor *groupCursor) SkipHidden(keyspan.Span, hlc.Timestamp) { cursor.checksTombstones = true }
 
 func (cursor *groupCursor) isGroupHidden() bool {
-	return tombstone.CoversVersion(cursor.hiddenCutoff, cursor.group.LastCommit) &&
-		cursor.hiddenInterval.ContainsKey(cursor.group.FirstKey) && cursor.hiddenInterval.EndsAfter(cursor.group.LastKey)
+	group, tombstones := &cursor.group, &cursor.tombstones
+	return cursor.checksTombstones && tombstone.CoversVersion(tombstones.Seek(group.FirstKey), group.LastCommit) &&
+		tombstones.GetInterval().EndsAfter(group.LastKey)
 }
 
 // GetError returns the error that ended the iteration, if any.
@@ -163,5 +169,6 @@ func (cursor *groupCursor) Close() {
 	clear(cursor.groupTables[:cap(cursor.groupTables)])
 	cursor.region, cursor.groups, cursor.group = nil, visibility.Iterator{}, visibility.Group{}
 	cursor.buffers, cursor.tables = cursor.buffers[:0], nil
-	cursor.span, cursor.hiddenInterval, cursor.hiddenCutoff, cursor.entry, cursor.err = keyspan.Span{}, keyspan.Span{}, 0, table.Entry{}, nil
+	cursor.span, cursor.entry, cursor.err = keyspan.Span{}, table.Entry{}, nil
+	cursor.tombstones, cursor.checksTombstones = tombstone.Cursor{}, false
 }

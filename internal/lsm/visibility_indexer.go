@@ -1,8 +1,8 @@
 package lsm
 
 import (
-	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -16,8 +16,8 @@ import (
 // proportional to those, and zero for a tree that has neither. The unit is a step of a merge.
 const (
 	creditPerTombstone, creditPerExcessWork = 512, 8
-	// openingWorkPerTombstone is the part of the credit that a tree spends before its first read, if it has very many tombstones.
-	openingWorkPerTombstone = 16
+	// eagerWorkPerTombstone bounds the new regions of a pass that is not in the background.
+	eagerWorkPerTombstone = 16
 )
 
 // These divide Options.PageWorkLimit, so that a low limit makes small trees use the index.
@@ -27,14 +27,19 @@ const (
 	// updateDivisor gives the number of new tombstones that starts an update of the regions, and searchDivisor that of
 	// the ones outside all regions that starts a search for new regions.
 	updateDivisor, searchDivisor = 2048, 512
-	// openingDivisor gives the number of tombstones from which openingWorkPerTombstone applies.
-	openingDivisor = 8
+	// eagerDivisor gives the number of tombstones from which reads do not rely on the background alone: the tree
+	// is indexed when it opens, and its writer helps once the number that backlogDivisor gives is not indexed.
+	eagerDivisor, backlogDivisor = 8, 64
 	// requestDivisor gives the excess work of scans after which the last one's span is indexed.
 	requestDivisor = 8
 )
 
-// maxRequestCount bounds the spans that wait for a pass.
-const maxRequestCount = 1024
+const (
+	// maxRequestCount bounds the spans that wait for a pass.
+	maxRequestCount = 1024
+	// maxPassWork bounds the new regions of a pass in the background, for which the writer may have to wait.
+	maxPassWork = 1 << 17
+)
 
 // visibilityIndexer keeps View.regions correct, and decides when a pass extends them. Tree.mutex guards the fields that are not atomic.
 type visibilityIndexer struct {
@@ -43,14 +48,19 @@ type visibilityIndexer struct {
 	tree           *Tree
 	account        membudget.Account
 
-	// isRunning is set from the submission of a pass to its end. Its results are valid through passLimit.
-	isRunning bool
+	hasBacklog atomic.Bool
+	// passMutex is held during a pass. It is taken before Tree.mutex.
+	passMutex sync.Mutex
+
+	isSubmitted bool
+	// The results of the running pass are valid through passLimit. It is zero without one.
 	passLimit hlc.Timestamp
 	credit    int
 
 	// Passes have seen the tombstones through examinedThrough. unindexedCount of them were outside all regions, since the last search.
-	examinedThrough hlc.Timestamp
-	unindexedCount  int
+	// indexedThrough was examinedThrough at the end of the last pass.
+	examinedThrough, indexedThrough hlc.Timestamp
+	unindexedCount                  int
 
 	// excessWork is that of the scans since the last request.
 	excessWork     int
@@ -65,9 +75,8 @@ func (indexer *visibilityIndexer) attachTree(tree *Tree) {
 	})
 	tombstoneCount := tree.view.tombstones.GetCount()
 	indexer.credit = creditPerTombstone * tombstoneCount
-	if tombstoneCount >= indexer.getThreshold(openingDivisor) {
-		indexer.isRunning = true
-		indexer.runPass(openingWorkPerTombstone * tombstoneCount)
+	if tombstoneCount >= indexer.getThreshold(eagerDivisor) {
+		indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
 	}
 	indexer.startPassIfDue()
 }
@@ -143,15 +152,47 @@ func (indexer *visibilityIndexer) requestRegion(span keyspan.Span, excessWork in
 func (indexer *visibilityIndexer) startPassIfDue() {
 	tree := indexer.tree
 	tree.mutex.Lock()
-	isDue := tree.view != nil && !indexer.isRunning && indexer.credit > 0 && indexer.hasWorkLocked(tree.view)
-	indexer.isRunning = indexer.isRunning || isDue
+	mayRun := tree.view != nil && indexer.credit > 0
+	isDue := mayRun && !indexer.isSubmitted && indexer.hasWorkLocked(tree.view)
+	indexer.isSubmitted = indexer.isSubmitted || isDue
+	indexer.hasBacklog.Store(mayRun && indexer.getBacklogLocked(tree.view) > 0)
 	tree.mutex.Unlock()
 	if isDue {
 		tree.engine.options.SubmitTask(func() {
-			indexer.runPass(math.MaxInt)
+			indexer.runPass(maxPassWork)
+			tree.mutex.Lock()
+			indexer.isSubmitted = false
+			tree.mutex.Unlock()
 			indexer.startPassIfDue()
 		})
 	}
+}
+
+// getBacklogLocked returns the number of tombstones that are not indexed, or zero if they are too few to matter.
+func (indexer *visibilityIndexer) getBacklogLocked(view *View) int {
+	count := view.tombstones.CountAfter(min(indexer.indexedThrough, indexer.examinedThrough))
+	if count < indexer.getThreshold(backlogDivisor) || view.tombstones.GetCount() < indexer.getThreshold(eagerDivisor) {
+		return 0
+	}
+	return count
+}
+
+// HasIndexingBacklog reports whether tombstones arrive faster than the background indexes them. It is one atomic load.
+func (tree *Tree) HasIndexingBacklog() bool { return tree.indexer.hasBacklog.Load() }
+
+// IndexBacklog indexes those tombstones, so that a scan directly after them is fast. It may read tables.
+func (tree *Tree) IndexBacklog() {
+	if !tree.HasIndexingBacklog() {
+		return
+	}
+	tombstoneCount := 0
+	tree.mutex.Lock()
+	if tree.view != nil {
+		tombstoneCount = tree.indexer.getBacklogLocked(tree.view)
+	}
+	tree.mutex.Unlock()
+	tree.indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
+	tree.indexer.startPassIfDue()
 }
 
 func (indexer *visibilityIndexer) hasWorkLocked(view *View) bool {
@@ -166,6 +207,8 @@ func (indexer *visibilityIndexer) needsSearch(view *View, unindexedCount int) bo
 
 // runPass spends about the credit, but at most maxWork, on new regions. An update of existing ones may overdraw both.
 func (indexer *visibilityIndexer) runPass(maxWork int) {
+	indexer.passMutex.Lock()
+	defer indexer.passMutex.Unlock()
 	pass := indexer.beginPass(maxWork)
 	if pass == nil {
 		return
@@ -204,7 +247,7 @@ func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) 
 		added, _ := result.regions.LimitValidity(result.span, indexer.passLimit)
 		regions = regions.ReplaceRegions(result.span, added)
 	}
-	indexer.isRunning, indexer.passLimit, indexer.unindexedCount = false, 0, pass.unindexedCount
+	indexer.indexedThrough, indexer.passLimit, indexer.unindexedCount = indexer.examinedThrough, 0, pass.unindexedCount
 	indexer.credit -= pass.getWork()
 	indexer.setRegionsLocked(next, regions)
 }

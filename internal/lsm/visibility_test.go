@@ -171,3 +171,14 @@ func TestTombstonesThatHideLittleAreNotIndexed(t *testing.T) {
 	require.Zero(t, shard.engine.GetStats().VisibilityBytes)
 	require.Zero(t, shard.engine.GetStats().CacheMissCount)
 }
+
+func TestWriterIndexesWhatTheBackgroundHasNot(t *testing.T) {
+	shard := newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit, SubmitTask: func(func()) {}})
+	shard.putKeys(1, "a", "z")
+	shard.addHiddenRows()
+	require.True(t, shard.HasIndexingBacklog())
+	shard.IndexBacklog()
+	require.Equal(t, 1, shard.countPages(false))
+	shard.deleteRange("b", "c", 2)
+	require.False(t, shard.HasIndexingBacklog())
+}
