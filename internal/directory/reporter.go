@@ -21,6 +21,8 @@ const (
 	// minReportGap separates the reports that announce a new descriptor or leader.
 	minReportGap          = 50 * time.Millisecond
 	maxReportedShardCount = 256
+	// replicasPerTick is how many replicas a node lists per tick on average. A node with more lists them less often.
+	replicasPerTick = 1024
 )
 
 // reporter exchanges one Report for one Feed at a time.
@@ -31,6 +33,9 @@ type reporter struct {
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
+	// lastListing is the last report that described the replicas. skippedTickCount ticks have followed without measuring them.
+	lastListing      *directorypb.Report
+	skippedTickCount uint32
 	// measuredLeaders holds the leaderships of the last measurement, until the balancer has run on them.
 	measuredLeaders     []store.ReplicaInfo
 	isSynced, hasFailed bool
@@ -53,6 +58,14 @@ func (reporter *reporter) runTick() {
 	interval := service.GetReportInterval(len(reporter.catalog.GetNodeIDs()))
 	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
+	if reporter.skippedTickCount+1 < reporter.getListingPeriod() {
+		reporter.skippedTickCount++
+		if !reporter.isInFlight {
+			reporter.sendReport(reporter.makeNodeReport(reporter.lastListing.Summary))
+		}
+		return
+	}
+	reporter.skippedTickCount = 0
 
 	for _, id := range reporter.options.Store.Repair.ListCorruptShards() { // They may know no peer that could remove them.
 		reporter.options.Store.RemoveIfReplaced(id)
@@ -75,8 +88,13 @@ func (reporter *reporter) runTick() {
 		}
 	}
 	if !reporter.isInFlight {
-		reporter.sendReport(replicas)
+		reporter.sendReport(reporter.makeReport(replicas))
 	}
+}
+
+// getListingPeriod returns the number of ticks from one measurement of the replicas to the next.
+func (reporter *reporter) getListingPeriod() uint32 {
+	return 1 + reporter.lastListing.GetSummary().GetReplicaCount()/replicasPerTick
 }
 
 // requestReport sends a report before the next tick.
@@ -90,7 +108,7 @@ func (reporter *reporter) requestReport() {
 	loop.Schedule(max(0, reporter.nextReportTime-loop.GetMonotonicTime()), func() {
 		reporter.isScheduled = false
 		if reporter.isRequested && !reporter.isInFlight {
-			reporter.sendReport(reporter.options.Store.ListReplicas())
+			reporter.sendReport(reporter.makeReport(reporter.options.Store.ListReplicas()))
 		}
 	})
 }
@@ -108,14 +126,14 @@ func (directory *Directory) observeLocalRoute(route *pb.Route) {
 	}
 }
 
-func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
+func (reporter *reporter) sendReport(report *directorypb.Report) {
 	reporter.isInFlight, reporter.isRequested = true, false
 	sendTime := reporter.options.Loop.GetMonotonicTime()
-	reporter.nextReportTime = sendTime + minReportGap
+	reporter.nextReportTime = sendTime + time.Duration(reporter.getListingPeriod())*minReportGap
 	reporter.stats.ReportCount++
 	waiters := reporter.waiters
 	reporter.waiters = nil
-	request := &directorypb.ServiceRequest{Report: reporter.makeReport(replicas)}
+	request := &directorypb.ServiceRequest{Report: report}
 	reporter.callService(request, callTimeout/2, func(response *directorypb.ServiceResponse) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
 			// The service has a later report of this process, which has sent none: its machine was restored with its memory.
@@ -154,19 +172,26 @@ func (reporter *reporter) estimateTime(serviceTime hlc.Timestamp, roundTrip time
 	}
 }
 
-func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
+// makeNodeReport returns a report without the parts about single shards.
+func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *directorypb.Report {
 	options := &reporter.options
 	lowest, current := options.Store.Watermarks.TakeWatermarks()
 	reporter.erasure.Observe(lowest)
 	report := &directorypb.Report{
-		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
+		Summary: reporter.makeNodeSummary(totals), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
-		Usages: reporter.meter.TakeChanges(replicas), Erasure: reporter.erasure.GetReport(),
+		PeerIds: reporter.lastListing.GetPeerIds(), Erasure: reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.RecordSequence = reporter.sequence
+	return report
+}
+
+func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
+	options, report := &reporter.options, reporter.makeNodeReport(reporter.sumReplicas(replicas))
+	report.Usages, report.PeerIds, reporter.lastListing = reporter.meter.TakeChanges(replicas), nil, report
 	for _, peer := range listPeers(replicas, options.NodeID) {
 		report.PeerIds = append(report.PeerIds, uint32(peer))
 	}
@@ -204,15 +229,26 @@ func listPeers(replicas []store.ReplicaInfo, own identity.NodeID) []identity.Nod
 }
 
 func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directorypb.NodeSummary {
+	return directory.makeNodeSummary(directory.sumReplicas(replicas))
+}
+
+// makeNodeSummary returns the node's present state with totals, a result of sumReplicas.
+func (directory *Directory) makeNodeSummary(totals *directorypb.NodeSummary) *directorypb.NodeSummary {
 	options := &directory.options
-	stats, corruptIDs := options.Store.GetStats(), options.Store.Repair.ListCorruptShards()
-	summary := &directorypb.NodeSummary{
-		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
-		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,
+	usage := options.Store.Disk.GetUsage()
+	return &directorypb.NodeSummary{
+		NodeId:       uint32(options.NodeID),
+		ReplicaCount: totals.ReplicaCount, Bytes: totals.Bytes, LeaderCount: totals.LeaderCount, RequestRate: totals.RequestRate,
+		DiskTotalBytes: usage.TotalBytes, DiskAvailableBytes: usage.AvailableBytes, IsDiskFull: options.Store.Disk.IsFull(),
 		DiskSpareBytes: options.Store.Disk.GetUnreservedBytes(),
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 	}
+}
+
+// sumReplicas returns the fields of a summary that depend on the node's replicas.
+func (directory *Directory) sumReplicas(replicas []store.ReplicaInfo) *directorypb.NodeSummary {
+	summary := &directorypb.NodeSummary{ReplicaCount: uint32(len(replicas) + len(directory.options.Store.Repair.ListCorruptShards()))}
 	for _, replica := range replicas {
 		summary.Bytes += uint64(replica.Bytes)
 		if replica.IsLeader {

@@ -219,6 +219,7 @@ func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Time
 	if set.files[number] == nil {
 		set.files[number] = &tableFile{number: number, erasedThrough: erasedThrough}
 		set.lastNumber = max(set.lastNumber, number)
+		set.indexWatermark(set.files[number])
 	}
 	return set.files[number]
 }
@@ -227,6 +228,7 @@ func (set *fileSet) raiseWatermark(file *tableFile, erasedThrough hlc.Timestamp)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	file.erasedThrough = max(file.erasedThrough, erasedThrough)
+	set.indexWatermark(file)
 }
 
 func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) {

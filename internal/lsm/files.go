@@ -38,6 +38,8 @@ type fileSet struct {
 	mutex      sync.Mutex
 	files      map[table.Number]*tableFile
 	lastNumber table.Number
+	// watermarks has the keys and erasedThrough of each of files.
+	watermarks watermark.Index[table.Number]
 	// isFrozen is set once the manifest's durable contents are unknown.
 	isFrozen bool
 	spares   spareSet
@@ -53,6 +55,7 @@ func (set *fileSet) allocateFile(keys keyspan.Span, erasedThrough hlc.Timestamp)
 	set.lastNumber++
 	file := &tableFile{number: set.lastNumber, referenceCount: 1, keys: keys, erasedThrough: erasedThrough}
 	set.files[file.number] = file
+	set.indexWatermark(file)
 	return file
 }
 
@@ -62,6 +65,12 @@ func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
 	defer set.mutex.Unlock()
 	file.referenceCount++
 	file.keys, file.erasedThrough = file.Span, max(file.erasedThrough, erasedThrough)
+	set.indexWatermark(file)
+}
+
+// indexWatermark follows each change of the file's keys or erasedThrough. The caller holds mutex.
+func (set *fileSet) indexWatermark(file *tableFile) {
+	set.watermarks.SetFile(file.number, file.keys, file.erasedThrough)
 }
 
 // releaseFiles drops one reference to each of files that is not nil, atomically.
@@ -87,9 +96,7 @@ func (set *fileSet) freezeFiles() {
 func (set *fileSet) addWatermarks(builder *watermark.Builder) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	for _, file := range set.files {
-		builder.AddSpan(file.keys, file.erasedThrough)
-	}
+	set.watermarks.AddToBuilder(builder)
 }
 
 func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFile {
@@ -138,6 +145,7 @@ func (engine *Engine) removeObsoleteFilesLocked() error {
 	defer set.mutex.Unlock()
 	for _, file := range obsolete {
 		delete(set.files, file.number)
+		set.watermarks.RemoveFile(file.number)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 const (
@@ -54,6 +55,7 @@ type Manifest struct {
 	stateMutex      sync.Mutex
 	waiting         *commitGroup
 	checkpoints     checkpointSet
+	watermarks      watermark.Index[uint64]
 	removals        removalSet
 	referenceCounts map[table.Number]int
 	superseded      supersededSet
@@ -89,6 +91,7 @@ func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*M
 	for _, checkpoint := range checkpoints {
 		manifest.checkpoints[checkpoint.ShardId] = checkpoint
 		manifest.countReferences(checkpoint, 1)
+		manifest.indexWatermark(checkpoint.ShardId)
 	}
 	// Rewriting drops a torn frame, and makes an intact but unsynced one durable.
 	err = manifest.Rewrite()
@@ -232,6 +235,7 @@ func (manifest *Manifest) applyChanges(changes []*manifestpb.Change) {
 		manifest.removals.applyChange(change)
 		manifest.countReferences(manifest.checkpoints[shardID], 1)
 		manifest.countReferences(previous, -1)
+		manifest.indexWatermark(shardID)
 		if previous != nil && change.Kind != manifestpb.ChangeKind_CHANGE_KIND_COMPACT {
 			manifest.addSuperseded(previous)
 		}

@@ -52,11 +52,18 @@ func (manifest *Manifest) AddWatermarks(builder *watermark.Builder) {
 	manifest.stateMutex.Lock()
 	defer manifest.stateMutex.Unlock()
 	builder.AddAllKeys(manifest.superseded.erasedThrough)
-	for _, checkpoint := range manifest.checkpoints {
-		erasedThrough := hlc.Timestamp(checkpoint.ErasedThrough)
-		if builder.AddSpan(keyspan.Span{Start: checkpoint.Start, End: checkpoint.End}, erasedThrough); builder.IsLagging(erasedThrough) {
-			metadataErasedThrough, _ := manifest.inspectCheckpoint(checkpoint)
-			builder.AddAllKeys(metadataErasedThrough)
-		}
+	for _, shardID := range manifest.watermarks.AddToBuilder(builder) {
+		metadataErasedThrough, _ := manifest.inspectCheckpoint(manifest.checkpoints[shardID])
+		builder.AddAllKeys(metadataErasedThrough)
+	}
+}
+
+// indexWatermark follows each change of a shard's checkpoint. The caller holds stateMutex.
+func (manifest *Manifest) indexWatermark(shardID uint64) {
+	if checkpoint := manifest.checkpoints[shardID]; checkpoint == nil {
+		manifest.watermarks.RemoveFile(shardID)
+	} else {
+		span := keyspan.Span{Start: checkpoint.Start, End: checkpoint.End}
+		manifest.watermarks.SetFile(shardID, span, hlc.Timestamp(checkpoint.ErasedThrough))
 	}
 }

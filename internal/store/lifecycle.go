@@ -181,6 +181,9 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle
 // shard would not notice.
 func (store *Store) requestRepairs() {
+	if store.stats.CorruptReplicas == 0 {
+		return
+	}
 	for local := range store.listShards() {
 		if local.state != shardCorrupt || store.Snapshots.FindTransfer(local.id) != nil {
 			continue

@@ -48,9 +48,11 @@ type ScrubOptions struct {
 type Scrubber struct {
 	ScrubOptions
 	scrubbedBytes uint64
-	shardID       identity.ShardID
-	position      lsm.ScrubPosition
-	isRunning     bool
+	// ids is the result of ListShards at the start of the present pass.
+	ids       []identity.ShardID
+	shardID   identity.ShardID
+	position  lsm.ScrubPosition
+	isRunning bool
 	// suspectID is a shard with a failed read. It is read next, without pacing.
 	suspectID identity.ShardID
 	// failureCount counts the failed attempts at position.
@@ -85,12 +87,27 @@ func (scrubber *Scrubber) ReportStorageError(machine *shard.Machine, err error) 
 // ListShards returns the sorted shards that have tables, and another voter to rebuild them from.
 func (scrubber *Scrubber) ListShards() (ids []identity.ShardID) {
 	for local := range scrubber.Replicas.ListRunningShards() {
-		if local.Replica.GetMachine().GetTree().GetStats().TableBytes > 0 && local.Replica.GetState().Descriptor.HasOtherVoter(scrubber.NodeID) {
+		if scrubber.canScrub(local.Replica) {
 			ids = append(ids, local.ID)
 		}
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// canScrub accepts a nil replica.
+func (scrubber *Scrubber) canScrub(local *replica.Replica) bool {
+	return local != nil && local.GetMachine().GetTree().GetStats().TableBytes > 0 &&
+		local.GetState().Descriptor.HasOtherVoter(scrubber.NodeID)
+}
+
+// listRemainingShards is ListShards, but repeats its last result while the next shard in that can be scrubbed.
+func (scrubber *Scrubber) listRemainingShards() []identity.ShardID {
+	index, _ := slices.BinarySearch(scrubber.ids, scrubber.shardID)
+	if index == len(scrubber.ids) || scrubber.suspectID != 0 || !scrubber.canScrub(scrubber.Replicas.FindRunningReplica(scrubber.ids[index])) {
+		scrubber.ids = scrubber.ListShards()
+	}
+	return scrubber.ids
 }
 
 // startStep starts the next step if it is due.
@@ -100,7 +117,7 @@ func (scrubber *Scrubber) startStep(now time.Duration, tableBytes int64) {
 	if scrubber.isRunning || now < scrubber.nextTime && !isUrgent || tableBytes == 0 {
 		return
 	}
-	ids := scrubber.ListShards()
+	ids := scrubber.listRemainingShards()
 	if !slices.Contains(ids, scrubber.suspectID) {
 		scrubber.suspectID = 0
 	} else if isUrgent && scrubber.shardID != scrubber.suspectID {
