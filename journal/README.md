@@ -53,6 +53,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A removed replica is never created again](removed-replicas.md)
 - [A replica must not skip a split that it has logged](skipped-splits.md)
 - [A span leaves its parent only once a quorum holds the child](pending-splits.md)
+- [Shard merges](merges.md)
 - [Refuse at the component that would do the damage](failed-applies-and-delayed-moves.md)
 - [A recovery founds a successor](recovery-successors.md)
 - [Cancelling a recovery](recovery-cancellation.md)

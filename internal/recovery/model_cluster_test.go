@@ -208,7 +208,7 @@ func (cluster *modelCluster) makeMoveStep(leader identity.NodeID, descriptor *pb
 }
 
 // mergeRightNeighbor models a merge as one step of two shards that the same voters have fully applied. The result has a generation above both.
-// The product does not merge shards yet.
+// TestPlanGivesTheSourcesKeysToTheNewerShard covers the steps of the real protocol.
 func (cluster *modelCluster) mergeRightNeighbor(left *modelEntry) {
 	for _, id := range slices.Sorted(maps.Keys(cluster.committed)) {
 		right := cluster.committed[id]

@@ -32,7 +32,7 @@
 | [An election on slow disks sometimes takes longer than its syncs explain](slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](spent-followers-block-failover.md) | open |
 | [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](split-blocks-full-follower.md) | open |
-| [A shard's bound keeps the key of an erased row](split-key-outlives-erasure.md) | open |
+| [A shard's bound keeps the key of an erased row](split-key-outlives-erasure.md) | partly fixed |
 | [A node that cannot reach the directory enforces old roles without a time limit](stale-roles-without-directory.md) | fixed |
 | [A node cannot start on a disk without a free byte](start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | open |

@@ -1,6 +1,6 @@
 # A shard's bound keeps the key of an erased row
 
-State: open
+State: partly fixed
 
 **Found by:** a model review, and reproduced in the simulation.
 
@@ -8,9 +8,12 @@ State: open
 rows' common key prefix. No value stayed.
 
 **Cause:** An automatic split takes the shortest separator of two sampled keys: their common prefix and one more byte, which can be the whole key. Descriptors
-and routes keep that bound for ever, because shards never merge.
+and routes kept that bound for ever, because shards never merged.
 
-**What is left:** No choice of the key can fix it. Every key between two keys begins with their common prefix, so a shard whose rows share a prefix either
-stores that prefix in a bound or never splits. The bound would have to go after the purge, by a merge of shards, which does not exist and was not attempted.
+**Fix:** No choice of the key helps: every key between two keys begins with their common prefix. A [merge](../merges.md#purged-boundaries) now removes the bound once
+the purge has left the history, and the files lose it within the next erasure deadline.
 
-**Test:** `TestShardBoundKeepsNoKeyOfAnErasedRow` in `internal/simulation`.
+**What is left:** `erased` does not wait for that. A bound stays while its span has a row or a hold ends there, after point deletes unless the shards are small, and if the
+purge preceded cluster version 2. A node's `data-loss` file and the plan of a recovery may keep former bounds.
+
+**Test:** `TestPurgedBoundaryLeavesEveryFile`, and `TestShardBoundKeepsNoKeyOfAnErasedRow` for what is left, in `internal/simulation`.

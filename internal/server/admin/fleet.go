@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
-// maxPreSplitKeyCount bounds one pre-split, because shards never merge.
+// maxPreSplitKeyCount bounds one pre-split, whose shards do not merge by size.
 const maxPreSplitKeyCount = 100_000
 
 var fleetMethods = guard.Methods{

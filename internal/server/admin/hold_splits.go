@@ -11,7 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
-// A hold splits shards at its bounds, and shards never merge. A tenant's holds therefore cause no further split once
+// A hold splits shards at its bounds, until it ends. A tenant's holds therefore cause no further split once
 // maxSmallShardCount shards of its keys have under smallShardBytes.
 const maxSmallShardCount, smallShardBytes = 256, 1 << 20
 
