@@ -164,6 +164,8 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 		directory.relayAgentRequest(request, respond)
 	case request.Ping:
 		respondWithError(nil)
+	case len(request.Absences) > 0:
+		respond(&directorypb.AgentResponse{UnexposedShards: directory.listUnexposedShards(request.Absences)})
 	case request.GetSummary:
 		replicas := directory.options.Store.ListReplicas()
 		summary := directory.makeSummary(replicas)

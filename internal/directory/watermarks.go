@@ -3,6 +3,8 @@ package directory
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/directory/erasure"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -23,4 +25,21 @@ func (directory *Directory) GetWatermarks() watermark.Map {
 		}
 	}
 	return marks
+}
+
+// listUnexposedShards omits the shards that are behind the erasure schedule, whose GC thresholds would delay the others.
+func (directory *Directory) listUnexposedShards(absences []*directorypb.Absence) (shards []*directorypb.UnexposedShard) {
+	options, cluster := &directory.options, directory.GetWatermarks()
+	target := options.Store.Erasure.GetTarget(options.Clock.GetPhysicalTime())
+	recoveryTimestamp := hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp())
+	for _, local := range options.Store.AppendReplicas(nil) {
+		state := local.GetState()
+		if !local.IsLeader() || local.GetShardID().IsSystem() || state.GCThreshold < target {
+			continue
+		}
+		if unexposed := erasure.DescribeUnexposedShard(state, absences, cluster, recoveryTimestamp); unexposed != nil {
+			shards = append(shards, unexposed)
+		}
+	}
+	return shards
 }

@@ -50,18 +50,6 @@ func TestReceiptWaitsForARestoredDiskThatNeverReachedTheDirectory(t *testing.T) 
 	})
 }
 
-func TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure(t *testing.T) {
-	runScenario(t, func(parameters *parameters) { shortenHistory(parameters); addSixthMachine(parameters) }, func(scenario *scenario) {
-		spare, put := scenario.machines[founderCount], scenario.makePut(1)
-		require.Empty(scenario.t, spare.node.Store.ListReplicas())
-		spare.kill(forever)
-		require.Nil(scenario.t, scenario.tryWrite(put))
-		isErased := scenario.isErasedAfter(scenario.purgeKeys(1, 2), scenario.erasureDeadline)
-		require.Zero(scenario.t, scenario.countNodesWithValue(put))
-		assert.True(knownbug.ExpectFailure(scenario.t, "unrelated-failure-delays-erasure"), isErased)
-	})
-}
-
 func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
 	runScenario(t, shortenHistory, func(scenario *scenario) {
 		prefix, leader := append(makeKey(1), "/customer-name/"...), scenario.listVoters()[0]

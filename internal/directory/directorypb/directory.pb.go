@@ -184,9 +184,11 @@ type NodeRecord struct {
 	// The time of an active node's last report, while it is unreachable. The repair delay counts from it.
 	UnreachableTimestamp uint64 `protobuf:"fixed64,60,opt,name=unreachable_timestamp,json=unreachableTimestamp,proto3" json:"unreachable_timestamp,omitempty"`
 	// Unset once the period has ended.
-	Faults        *FaultPeriod `protobuf:"bytes,61,opt,name=faults,proto3" json:"faults,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Faults *FaultPeriod `protobuf:"bytes,61,opt,name=faults,proto3" json:"faults,omitempty"`
+	// Not zero from before an erasure round ends without the node until the node has caught up. It had reached this watermark.
+	AbsenceWatermark uint64 `protobuf:"fixed64,70,opt,name=absence_watermark,json=absenceWatermark,proto3" json:"absence_watermark,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -301,6 +303,13 @@ func (x *NodeRecord) GetFaults() *FaultPeriod {
 		return x.Faults
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetAbsenceWatermark() uint64 {
+	if x != nil {
+		return x.AbsenceWatermark
+	}
+	return 0
 }
 
 // FaultPeriod is a series of reports in which an active node was degraded or newly restarted.
@@ -2876,7 +2885,9 @@ type AgentRequest struct {
 	// Fail unless the node's binary supports this cluster version.
 	CheckVersion uint32 `protobuf:"varint,80,opt,name=check_version,json=checkVersion,proto3" json:"check_version,omitempty"`
 	// As check_version, and store that no binary without it may open the data directory.
-	PinVersion    uint32 `protobuf:"varint,81,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
+	PinVersion uint32 `protobuf:"varint,81,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
+	// If not empty, list the shards that the recipient leads, and of which these nodes have no replica's rows.
+	Absences      []*Absence `protobuf:"bytes,70,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2967,11 +2978,19 @@ func (x *AgentRequest) GetPinVersion() uint32 {
 	return 0
 }
 
+func (x *AgentRequest) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
 type AgentResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Error            *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Summary          *NodeSummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	AcceptedShardIds []uint64               `protobuf:"varint,3,rep,packed,name=accepted_shard_ids,json=acceptedShardIds,proto3" json:"accepted_shard_ids,omitempty"`
+	UnexposedShards  []*UnexposedShard      `protobuf:"bytes,70,rep,name=unexposed_shards,json=unexposedShards,proto3" json:"unexposed_shards,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3027,6 +3046,128 @@ func (x *AgentResponse) GetAcceptedShardIds() []uint64 {
 	return nil
 }
 
+func (x *AgentResponse) GetUnexposedShards() []*UnexposedShard {
+	if x != nil {
+		return x.UnexposedShards
+	}
+	return nil
+}
+
+// Absence is a node that does not report, with its absence_watermark.
+type Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Watermark     uint64                 `protobuf:"fixed64,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Absence) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Absence) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+// UnexposedShard says that the absent nodes hold no version of span from gc_threshold or earlier, unless a shard that
+// overlaps home_span has logged it.
+type UnexposedShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	HomeSpan      *tidemarkpb.Span       `protobuf:"bytes,2,opt,name=home_span,json=homeSpan,proto3" json:"home_span,omitempty"`
+	GcThreshold   uint64                 `protobuf:"fixed64,3,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnexposedShard) Reset() {
+	*x = UnexposedShard{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnexposedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnexposedShard) ProtoMessage() {}
+
+func (x *UnexposedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnexposedShard.ProtoReflect.Descriptor instead.
+func (*UnexposedShard) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *UnexposedShard) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *UnexposedShard) GetHomeSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.HomeSpan
+	}
+	return nil
+}
+
+func (x *UnexposedShard) GetGcThreshold() uint64 {
+	if x != nil {
+		return x.GcThreshold
+	}
+	return 0
+}
+
 var File_internal_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
@@ -3044,7 +3185,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vmax_version\x18\x05 \x01(\rR\n" +
-	"maxVersion\"\x8f\x04\n" +
+	"maxVersion\"\xbc\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3059,7 +3200,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x125\n" +
 	"\x17regression_next_node_id\x182 \x01(\rR\x14regressionNextNodeId\x123\n" +
 	"\x15unreachable_timestamp\x18< \x01(\x06R\x14unreachableTimestamp\x12:\n" +
-	"\x06faults\x18= \x01(\v2\".tidemark.directory.v1.FaultPeriodR\x06faults\"\x82\x01\n" +
+	"\x06faults\x18= \x01(\v2\".tidemark.directory.v1.FaultPeriodR\x06faults\x12+\n" +
+	"\x11absence_watermark\x18F \x01(\x06R\x10absenceWatermark\"\x82\x01\n" +
 	"\vFaultPeriod\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x06R\x0efirstTimestamp\x12%\n" +
 	"\x0elast_timestamp\x18\x02 \x01(\x06R\rlastTimestamp\x12#\n" +
@@ -3294,7 +3436,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fenceJ\x04\b\a\x10\b\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
-	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdd\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\x99\x03\n" +
 	"\fAgentRequest\x12\x1f\n" +
 	"\vget_summary\x18\x01 \x01(\bR\n" +
 	"getSummary\x127\n" +
@@ -3305,11 +3447,20 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0frelayed_node_id\x18= \x01(\rR\rrelayedNodeId\x12#\n" +
 	"\rcheck_version\x18P \x01(\rR\fcheckVersion\x12\x1f\n" +
 	"\vpin_version\x18Q \x01(\rR\n" +
-	"pinVersion\"\xa5\x01\n" +
+	"pinVersion\x12:\n" +
+	"\babsences\x18F \x03(\v2\x1e.tidemark.directory.v1.AbsenceR\babsences\"\xf7\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +
 	"\asummary\x18\x02 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12,\n" +
-	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIdsB<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
+	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIds\x12P\n" +
+	"\x10unexposed_shards\x18F \x03(\v2%.tidemark.directory.v1.UnexposedShardR\x0funexposedShards\"@\n" +
+	"\aAbsence\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
+	"\twatermark\x18\x02 \x01(\x06R\twatermark\"\x8a\x01\n" +
+	"\x0eUnexposedShard\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12.\n" +
+	"\thome_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\bhomeSpan\x12!\n" +
+	"\fgc_threshold\x18\x03 \x01(\x06R\vgcThresholdB<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -3323,7 +3474,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -3362,48 +3513,50 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*LeadershipOffer)(nil),                // 34: tidemark.directory.v1.LeadershipOffer
 	(*AgentRequest)(nil),                   // 35: tidemark.directory.v1.AgentRequest
 	(*AgentResponse)(nil),                  // 36: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 37: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 38: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 39: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 40: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 41: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 42: tidemark.v1.NodeAddress
-	(*recoverypb.Plan)(nil),                // 43: tidemark.recovery.v1.Plan
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 44: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 45: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 46: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 47: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 48: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 49: tidemark.v1.DrainNodeRequest
+	(*Absence)(nil),                        // 37: tidemark.directory.v1.Absence
+	(*UnexposedShard)(nil),                 // 38: tidemark.directory.v1.UnexposedShard
+	(tidemarkpb.NodeState)(0),              // 39: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 40: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 41: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 42: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 43: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 44: tidemark.v1.NodeAddress
+	(*recoverypb.Plan)(nil),                // 45: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 46: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 47: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 48: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 49: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 50: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 51: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	37, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	39, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
 	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	38, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	40, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
 	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	39, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	41, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
 	13, // 13: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
 	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	40, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	42, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
 	15, // 16: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
 	14, // 17: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
 	10, // 18: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	41, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	42, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	43, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	43, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	44, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	45, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
 	17, // 22: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
 	20, // 23: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
 	6,  // 24: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
 	19, // 25: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	39, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	41, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
 	22, // 27: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
 	21, // 28: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
 	23, // 29: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
@@ -3421,32 +3574,36 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	24, // 41: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
 	2,  // 42: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
 	30, // 43: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	44, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	45, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	46, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	46, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	47, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	48, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
 	12, // 47: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	47, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	49, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
 	17, // 49: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
 	29, // 50: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	48, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	50, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
 	19, // 52: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
 	21, // 53: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
 	10, // 54: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
 	2,  // 55: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
 	25, // 56: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	40, // 57: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	42, // 57: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
 	27, // 58: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
 	21, // 59: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
 	33, // 60: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
 	34, // 61: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	49, // 62: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	47, // 63: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	19, // 64: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	51, // 62: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	37, // 63: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
+	49, // 64: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 65: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	38, // 66: tidemark.directory.v1.AgentResponse.unexposed_shards:type_name -> tidemark.directory.v1.UnexposedShard
+	40, // 67: tidemark.directory.v1.UnexposedShard.span:type_name -> tidemark.v1.Span
+	40, // 68: tidemark.directory.v1.UnexposedShard.home_span:type_name -> tidemark.v1.Span
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3460,7 +3617,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

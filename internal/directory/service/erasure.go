@@ -42,6 +42,9 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 				continue
 			case service.getSummary(id) != nil:
 				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.invalidatingNode
+				if node.AbsenceWatermark != 0 {
+					described.Reported = directorypb.NewWatermarks(correctForAbsence(node, described.Reported.ToMap(), evidence.Cluster.ToMap()))
+				}
 			case !hasAllReports: // It may merely be late.
 				described.Reported = evidence.Cluster
 			}
@@ -58,6 +61,7 @@ func (service *Service) observeWatermarks(report *directorypb.Report, done func(
 	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
 	node := service.catalog.GetNode(id)
 	assumed := watermark.ComputeMax(service.catalog.GetCluster().GetWatermarkMap(), service.roundWatermarks)
+	marks = correctForAbsence(node, marks, assumed)
 	if node.IsErased || !catalog.IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
 		assumed = watermark.MakeUnlimited()
 	}
@@ -111,19 +115,44 @@ func (service *Service) writeErasure(apply func(*transaction), done func(redirec
 	})
 }
 
-func (service *Service) advanceErasure() {
-	var reports []*directorypb.ErasureReport
-	var regressedIDs []identity.NodeID
-	for _, id := range service.catalog.GetNodeIDs() {
-		if node := service.catalog.GetNode(id); !node.IsErased {
-			if reports = append(reports, service.nodes[id].erasure); node.RegressedWatermarks != nil {
-				regressedIDs = append(regressedIDs, id)
-			}
+// roundMembers are the nodes that may hold rows.
+type roundMembers struct {
+	// reports are those of the nodes that take part, which include regressedIDs and returnedIDs.
+	reports                   []*directorypb.ErasureReport
+	regressedIDs, returnedIDs []identity.NodeID
+	hasOmittedNode            bool
+}
+
+func (service *Service) listRoundMembers() (members roundMembers) {
+	nodes := slices.DeleteFunc(service.catalog.ListNodes(), (*directorypb.NodeRecord).GetIsErased)
+	// A regressed node may have passed its files on to an absent one.
+	hasRegression := slices.ContainsFunc(nodes, func(node *directorypb.NodeRecord) bool { return node.RegressedWatermarks != nil })
+	for _, node := range nodes {
+		id := identity.NodeID(node.Id)
+		if !hasRegression && service.mayOmitFromRound(node) {
+			members.hasOmittedNode = true
+			continue
+		}
+		members.reports = append(members.reports, service.nodes[id].erasure)
+		if node.RegressedWatermarks != nil {
+			members.regressedIDs = append(members.regressedIDs, id)
+		}
+		if node.AbsenceWatermark != 0 {
+			members.returnedIDs = append(members.returnedIDs, id)
 		}
 	}
-	result, isComplete := erasure.CloseRound(service.erasureRound, reports)
+	return members
+}
+
+func (service *Service) advanceErasure() {
+	service.pollExposure()
+	members := service.listRoundMembers()
+	result, isComplete := erasure.CloseRound(service.erasureRound, members.reports)
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
+	}
+	if members.hasOmittedNode {
+		result = watermark.ComputeMin(result, service.absence.watermarks)
 	}
 	if service.catalog.IsRecoveryUnfinished(service.options.Recoveries) {
 		result = watermark.Map{} // Disks that no member knows of may still be in a predecessor.
@@ -134,13 +163,16 @@ func (service *Service) advanceErasure() {
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
 	previous := service.catalog.GetCluster().GetWatermarkMap()
-	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(widened) {
+	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(widened) {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
 		if !result.IsBelow(previous) {
-			for _, id := range regressedIDs {
+			for _, id := range members.regressedIDs {
 				transaction.endRegression(transaction.editNode(id))
+			}
+			for _, id := range members.returnedIDs {
+				transaction.editNode(id).AbsenceWatermark = 0
 			}
 		}
 		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, widened))

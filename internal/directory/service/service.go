@@ -62,6 +62,7 @@ type Service struct {
 	erasureWriteCount int
 	// invalidatingNode is the last node that has voided a round, until a later one has a result.
 	invalidatingNode identity.NodeID
+	absence          absenceState
 }
 
 // operation changes records. respond may be nil; otherwise it gets the result once the change is durable.
