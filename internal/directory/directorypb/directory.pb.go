@@ -1369,6 +1369,9 @@ type NodeSummary struct {
 	VerifiedReplicas []*VerifiedReplica `protobuf:"bytes,22,rep,name=verified_replicas,json=verifiedReplicas,proto3" json:"verified_replicas,omitempty"`
 	// A write for a new replica hangs, so the node must receive none.
 	HasStalledCopy bool `protobuf:"varint,23,opt,name=has_stalled_copy,json=hasStalledCopy,proto3" json:"has_stalled_copy,omitempty"`
+	// The node's rate of work, which is constant for a process, and the part of it that it now offers for leaderships.
+	Capacity       float32 `protobuf:"fixed32,80,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	LeaderCapacity float32 `protobuf:"fixed32,81,opt,name=leader_capacity,json=leaderCapacity,proto3" json:"leader_capacity,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1506,6 +1509,20 @@ func (x *NodeSummary) GetHasStalledCopy() bool {
 		return x.HasStalledCopy
 	}
 	return false
+}
+
+func (x *NodeSummary) GetCapacity() float32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetLeaderCapacity() float32 {
+	if x != nil {
+		return x.LeaderCapacity
+	}
+	return 0
 }
 
 type VerifiedReplica struct {
@@ -2063,6 +2080,7 @@ type PeerLoad struct {
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	LeaderCount   uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	RequestRate   float32                `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	Capacity      float32                `protobuf:"fixed32,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2118,6 +2136,13 @@ func (x *PeerLoad) GetRequestRate() float32 {
 	return 0
 }
 
+func (x *PeerLoad) GetCapacity() float32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 // ClusterLoad holds the means over the nodes that can receive replicas.
 type ClusterLoad struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2125,8 +2150,10 @@ type ClusterLoad struct {
 	MeanLeaderCount float64                `protobuf:"fixed64,2,opt,name=mean_leader_count,json=meanLeaderCount,proto3" json:"mean_leader_count,omitempty"`
 	MeanRequestRate float64                `protobuf:"fixed64,3,opt,name=mean_request_rate,json=meanRequestRate,proto3" json:"mean_request_rate,omitempty"`
 	MeanBytes       float64                `protobuf:"fixed64,4,opt,name=mean_bytes,json=meanBytes,proto3" json:"mean_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of leader_capacity.
+	MeanCapacity  float64 `protobuf:"fixed64,5,opt,name=mean_capacity,json=meanCapacity,proto3" json:"mean_capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterLoad) Reset() {
@@ -2183,6 +2210,13 @@ func (x *ClusterLoad) GetMeanRequestRate() float64 {
 func (x *ClusterLoad) GetMeanBytes() float64 {
 	if x != nil {
 		return x.MeanBytes
+	}
+	return 0
+}
+
+func (x *ClusterLoad) GetMeanCapacity() float64 {
+	if x != nil {
+		return x.MeanCapacity
 	}
 	return 0
 }
@@ -3279,7 +3313,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xca\x04\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\x8f\x05\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -3298,7 +3332,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aboot_id\x18\f \x01(\x06R\x06bootId\x12(\n" +
 	"\x10disk_spare_bytes\x18\x15 \x01(\x04R\x0ediskSpareBytes\x12S\n" +
 	"\x11verified_replicas\x18\x16 \x03(\v2&.tidemark.directory.v1.VerifiedReplicaR\x10verifiedReplicas\x12(\n" +
-	"\x10has_stalled_copy\x18\x17 \x01(\bR\x0ehasStalledCopyJ\x04\b\n" +
+	"\x10has_stalled_copy\x18\x17 \x01(\bR\x0ehasStalledCopy\x12\x1a\n" +
+	"\bcapacity\x18P \x01(\x02R\bcapacity\x12'\n" +
+	"\x0fleader_capacity\x18Q \x01(\x02R\x0eleaderCapacityJ\x04\b\n" +
 	"\x10\v\"K\n" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -3351,18 +3387,20 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
 	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
 	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\x12#\n" +
-	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\"i\n" +
+	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\"\x85\x01\n" +
 	"\bPeerLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
-	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\"\xa3\x01\n" +
+	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12\x1a\n" +
+	"\bcapacity\x18\x04 \x01(\x02R\bcapacity\"\xc8\x01\n" +
 	"\vClusterLoad\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12*\n" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xec\x03\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\x12#\n" +
+	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xec\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +

@@ -1367,6 +1367,22 @@ func (m *NodeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderCapacity != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LeaderCapacity))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8d
+	}
+	if m.Capacity != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Capacity))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x85
+	}
 	if m.HasStalledCopy {
 		i--
 		if m.HasStalledCopy {
@@ -2054,6 +2070,12 @@ func (m *PeerLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Capacity != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Capacity))))
+		i--
+		dAtA[i] = 0x25
+	}
 	if m.RequestRate != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RequestRate))))
@@ -2102,6 +2124,12 @@ func (m *ClusterLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeanCapacity != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeanCapacity))))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.MeanBytes != 0 {
 		i -= 8
@@ -3833,6 +3861,12 @@ func (m *NodeSummary) SizeVT() (n int) {
 	if m.HasStalledCopy {
 		n += 3
 	}
+	if m.Capacity != 0 {
+		n += 6
+	}
+	if m.LeaderCapacity != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4062,6 +4096,9 @@ func (m *PeerLoad) SizeVT() (n int) {
 	if m.RequestRate != 0 {
 		n += 5
 	}
+	if m.Capacity != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4082,6 +4119,9 @@ func (m *ClusterLoad) SizeVT() (n int) {
 		n += 9
 	}
 	if m.MeanBytes != 0 {
+		n += 9
+	}
+	if m.MeanCapacity != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -7853,6 +7893,28 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStalledCopy = bool(v != 0)
+		case 80:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Capacity = float32(math.Float32frombits(v))
+		case 81:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCapacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LeaderCapacity = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9227,6 +9289,17 @@ func (m *PeerLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.RequestRate = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Capacity = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9330,6 +9403,17 @@ func (m *ClusterLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MeanBytes = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanCapacity", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeanCapacity = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15321,6 +15405,28 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasStalledCopy = bool(v != 0)
+		case 80:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Capacity = float32(math.Float32frombits(v))
+		case 81:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCapacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LeaderCapacity = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16703,6 +16809,17 @@ func (m *PeerLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.RequestRate = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Capacity = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16806,6 +16923,17 @@ func (m *ClusterLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MeanBytes = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanCapacity", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeanCapacity = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
