@@ -64,7 +64,9 @@ Five local processes on a busy machine, one run each.
 |---|---|---|
 | A channel appends 1 MB/s and keeps 3 MB, `--split-size 1MiB` | Trim refused at 65 shards | 7 or 8 shards after 150 s, no refusal |
 | CPU of its puts and newest pages, against one shard | 4.1 to 6.4 times | 3.6 with merges alone; 2.0 with one floor poll for a page too |
-| Constant data, `--split-size 2MiB`, retention periods 3 to 16 | 26 to 92 shards | 24 to 26, at most one empty |
+| Constant data, `--split-size 2MiB`, retention periods 3 to 16 | 26 to 92 shards | 23 to 26, at most one empty |
+| `tidemark-chaos run merges`, seven nodes: the longest write during 20 merges | | 56 ms |
+| The freeze of five sources of up to 20 MiB, under load on overloaded cores | | 36 to 252 ms |
 | Stored results of 500 clients after a split into 101 shards | 10.9 MB | Below the 108 KB from before the split |
 
 ## What testing found

@@ -144,6 +144,42 @@ func TestRecoveryInEachPhaseOfAMerge(t *testing.T) {
 	}
 }
 
+// The members' disks are from the time of the freeze, so the merge is given up.
+func TestRecoveryThatLosesAMergeUnfreezesItsSource(t *testing.T) {
+	configure := func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 2, true }
+	runScenario(t, configure, func(scenario *scenario) {
+		scenario.runFor(2 * time.Second)
+		scenario.putEveryKey()
+		scenario.offerMerge()
+		scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen)
+		scenario.giveUp(func() {
+			scenario.runFor(2 * time.Second)
+			require.Len(scenario.t, scenario.listDataShards(), 1)
+		}, scenario.machines[3:], scenario.machines[:3])
+		scenario.putEveryKey()
+		assert.Len(scenario.t, scenario.listDataShards(), 2)
+		scenario.endFaults()
+		scenario.allowRecovery()
+	})
+}
+
+// Neither a frozen source nor one that has missed its freeze binds the writes of the merged shard.
+func TestSourceOfAMergeCountsInNoLaterCutoff(t *testing.T) {
+	runMergeScenario(t, func(scenario *scenario) {
+		leader := scenario.separateLeaders()
+		source := leader.findReplica(sourceShard)
+		staleReport := leader.node.Store.Voters.MakeVoterReport(source)
+		require.True(scenario.t, staleReport.CountsFor(source.GetState().Descriptor, source.GetID()))
+		scenario.offerMerge()
+		scenario.requireCondition(source.HasUnappliedChange)
+		assert.Nil(scenario.t, leader.node.Store.Voters.MakeVoterReport(source))
+		scenario.requireCondition(func() bool { return source.GetState().IsFrozen() })
+		assert.Nil(scenario.t, leader.node.Store.Voters.MakeVoterReport(source))
+		scenario.runUntilMergePhase(firstShard, shard.MergeFinished)
+		assert.False(scenario.t, staleReport.CountsFor(scenario.findShard(firstShard).descriptor, source.GetID()))
+	})
+}
+
 func TestShardsWithDifferentHoldsDoNotMerge(t *testing.T) {
 	runMergeScenario(t, func(scenario *scenario) {
 		scenario.putEveryKey()

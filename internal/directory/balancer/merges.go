@@ -106,7 +106,8 @@ func (balancer *Balancer) CheckMergeOffer(targetID identity.ShardID, offer *merg
 	target := balancer.options.Store.DescribeReplica(targetID)
 	peakRate, isKnown := balancer.meter.getPeakRate(targetID)
 	switch byteCount, requestRate := uint64(target.Bytes)+offer.Bytes, peakRate+offer.RequestRate; {
-	case !isKnown || balancer.splitting[targetID]:
+	// A new directory leader sends no cluster load at first, and the limits depend on it.
+	case !isKnown || balancer.splitting[targetID] || balancer.clusterLoad == nil:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d is splitting, or its load is not measured yet", targetID)
 	case balancer.isTooLarge(splitMargin*byteCount, target.Descriptor),
 		balancer.isDivisible(splitMargin*requestRate) && balancer.isDivisible(idleRateMargin*offer.RequestRate):
