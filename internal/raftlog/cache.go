@@ -96,7 +96,7 @@ func (group *Group) ReleaseCache(index uint64) {
 		return
 	}
 	count := int(min(index, group.GetLastIndex()) - group.baseIndex)
-	if len(group.log.batches) > 0 {
+	if count > 0 && !group.slots[count-1].endsBy(group.log.syncedEnd) && len(group.log.batches) > 0 {
 		count = min(count, group.countEntriesBefore(group.log.syncedEnd))
 	}
 	group.uncachePrefix(count)

@@ -296,8 +296,10 @@ func (group *Group) hasEntry(index, term uint64) bool {
 
 // countEntriesBefore returns the number of entries that end at or before end.
 func (group *Group) countEntriesBefore(end position) int {
-	return sort.Search(len(group.slots), func(index int) bool {
-		entry := &group.slots[index]
-		return entry.segment > end.segment || entry.segment == end.segment && int64(entry.offset)+int64(entry.length) > end.offset
-	})
+	return sort.Search(len(group.slots), func(index int) bool { return !group.slots[index].endsBy(end) })
+}
+
+// endsBy reports whether the entry ends at or before end.
+func (entry *slot) endsBy(end position) bool {
+	return entry.segment < end.segment || entry.segment == end.segment && int64(entry.offset)+int64(entry.length) <= end.offset
 }

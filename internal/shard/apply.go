@@ -55,6 +55,7 @@ func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome,
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
 	for position, entry := range entries {
+		machine.prefetchNextEntries(entries[position:])
 		header, body, err := openEntry(entry)
 		var commands []byte
 		if err == nil {

@@ -66,17 +66,6 @@ func (fingerprint Fingerprint) matchesFingerprint(other Fingerprint) bool {
 	return matchesHash(fingerprint.OperationHash, other.OperationHash) && matchesHash(fingerprint.ValueHash, other.ValueHash)
 }
 
-// computeFingerprint is ComputeFingerprint for a well-formed plain write.
-func (write plainWrite) computeFingerprint() Fingerprint {
-	var sums fingerprintSums
-	var next mutation
-	for remaining := write.mutations; len(remaining) > 0; {
-		next, remaining, _ = cutMutation(remaining)
-		sums.addMutation(next)
-	}
-	return sums.getFingerprint()
-}
-
 // fingerprintSums holds sums of hashes, which do not depend on the order of their terms.
 type fingerprintSums struct {
 	operations, values uint64

@@ -15,6 +15,7 @@ const (
 	maxPrefetchedCommandCount = 16
 	// PrefetchLevelCount is the length of the longest chain of pointers that PrefetchApply follows.
 	PrefetchLevelCount = 5
+	entryLevelCount    = 3
 )
 
 // PrefetchApply loads a part of what Apply of entries uses. Each level reads only what the previous ones have loaded.
@@ -35,14 +36,26 @@ func (machine *Machine) PrefetchApply(level int, entries []raft.Entry) {
 		machine.tree.PrefetchTail(level - 2)
 		return
 	}
-	for index, remainingBytes := 0, maxPrefetchedEntryBytes; index < len(entries) && remainingBytes > 0; index++ {
-		data := entries[index].Data
-		if level == 0 {
-			prefetch.LoadSlice(data[:min(len(data), remainingBytes)])
-		} else if len(data) > entryHeaderBytes && data[1]&flagCompressed == 0 {
-			machine.results.prefetchClientLevel(data[entryHeaderBytes:], level == 2)
+	for _, entry := range entries[:min(len(entries), entryLevelCount-level)] {
+		machine.prefetchEntry(level, entry.Data)
+	}
+}
+
+// prefetchNextEntries continues PrefetchApply while the first of entries is applied.
+func (machine *Machine) prefetchNextEntries(entries []raft.Entry) {
+	for level := range entryLevelCount {
+		if index := entryLevelCount - level; index < len(entries) {
+			machine.prefetchEntry(level, entries[index].Data)
 		}
-		remainingBytes -= len(data)
+	}
+}
+
+// prefetchEntry loads an entry's data, its clients' slots or their records.
+func (machine *Machine) prefetchEntry(level int, data []byte) {
+	if level == 0 {
+		prefetch.LoadSlice(data[:min(len(data), maxPrefetchedEntryBytes)])
+	} else if len(data) > entryHeaderBytes && data[1]&flagCompressed == 0 {
+		machine.results.prefetchClientLevel(data[entryHeaderBytes:], level == 2)
 	}
 }
 
