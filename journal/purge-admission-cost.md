@@ -25,3 +25,11 @@ Three alternating runs of 0.6 s on a 32-core virtual machine with a busy host. U
 | Named | 64 | 26-31 | 25-29 | 1,670-1,970 | 1,790-1,870 |
 
 The gain of named purges is within the noise. Their time is the sum of a dozen sequential round trips, in an order that the [claims](named-purges.md) rely on.
+
+`saturated` with the shape `small-deletes`, in three alternating runs of 6 s. "After" includes the [shorter cross-shard commit](two-round-commit.md), which probably explains the read p99.
+
+| | Rows/s per core | Write p99, ms | Read p99, ms |
+|---|---|---|---|
+| PostgreSQL | 8,900-10,100 | 44-48 | 34-39 |
+| Before | 17,000-19,200 | 27-30 | 33-36 |
+| After | 19,000-20,300 | 24-25 | 11 |

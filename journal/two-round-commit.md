@@ -41,9 +41,13 @@ Three alternating runs on a 32-core virtual machine. Its host was busy, so the C
 | The same, 256 callers | p99, ms | 36-58 | 25-28 |
 | | Server µs for each | 324-358 | 239-280 |
 | `light` | Write and read p99, ms | 13.1-14.9, 4.1-5.3 | 12.1-14.9, 4.2-6.5 |
-| `peak`, 7 s | The same, for each run | 1,532, 1,516; 60, 50; 65, 49 | 201, 169; 93, 71; 33, 18 |
+| `peak`, 8 s | The same | 35-69, 33-52 | 30-36, 16-19 |
+| | Mean ms of a cross-shard write after its first entry | 45-55 | 16-18 |
+| | Mean ms that a confirmed read waits | 0.72-1.20 | 0.01-0.02 |
+| | Rows/s per core | 33,200-38,500 | 38,100-40,400 |
 
-The host disturbed every run of `peak` but the last, so that row decides nothing.
+"After" includes the cheaper [purge limits](purge-admission-cost.md) and [scans](newest-page.md). An earlier series of `peak`, on a much busier host, had a read p99 of
+1,516, 50 and 49 ms before, and 169, 71 and 18 after. The remaining tail is that of confirmations and commits.
 
 ## The wait that remains
 
