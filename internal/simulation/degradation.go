@@ -44,13 +44,19 @@ func (machine *machine) setSendLatency(latency simenv.Latency) (repair func()) {
 }
 
 func (machine *machine) stopEachSecond() (repair func()) {
+	return machine.stopRepeatedly(func() (stopTime, period time.Duration) { return 350 * time.Millisecond, time.Second })
+}
+
+// stopRepeatedly calls beginPeriod at the start of each pause.
+func (machine *machine) stopRepeatedly(beginPeriod func() (stopTime, period time.Duration)) (repair func()) {
 	world, process, isRepaired := machine.cluster.world, machine.process, false
 	var stop func()
 	stop = func() {
 		if !isRepaired {
+			stopTime, period := beginPeriod()
 			process.Pause()
-			world.Schedule(350*time.Millisecond, process.Resume)
-			world.Schedule(time.Second, stop)
+			world.Schedule(stopTime, process.Resume)
+			world.Schedule(period, stop)
 		}
 	}
 	stop()

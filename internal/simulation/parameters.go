@@ -21,6 +21,11 @@ const (
 // parameters are one run's settings. Each seed enables only some of the faults and features, so
 // that the enabled ones occur often enough to interact.
 type parameters struct {
+	// requestCost is the CPU time that a successful write takes on the node that answers it.
+	requestCost time.Duration
+	// capacities has one element for each machine, or is nil.
+	capacities []float64
+
 	profile string
 	// warmUpDuration is the time for which the cluster forms without load or faults.
 	warmUpDuration, loadDuration, callInterval time.Duration

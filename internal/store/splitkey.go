@@ -36,3 +36,15 @@ func (store *Store) FindSplitKey(id identity.ShardID, done func(key []byte)) {
 		done(nil)
 	}
 }
+
+// GetWeightedRequestCount returns ReplicaInfo.WeightedRequestCount, or zero if the node lacks the shard.
+func (store *Store) GetWeightedRequestCount(id identity.ShardID) uint64 {
+	if local := store.shardsByID[id]; local != nil && local.replica != nil {
+		return local.getWeightedRequestCount()
+	}
+	return 0
+}
+
+func (local *localShard) getWeightedRequestCount() uint64 {
+	return local.load.GetWeightedRequestCount(local.replica.GetReadBytes())
+}

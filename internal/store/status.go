@@ -18,6 +18,8 @@ type ReplicaInfo struct {
 	Bytes int64
 	// RequestCount counts the requests that were routed to the replica since it was opened.
 	RequestCount uint64
+	// WeightedRequestCount counts a request with many rows or bytes as several.
+	WeightedRequestCount uint64
 	// GCThreshold is the lowest readable timestamp.
 	GCThreshold hlc.Timestamp
 	// Boundary may be nil.
@@ -62,7 +64,7 @@ func (local *localShard) describeReplica() ReplicaInfo {
 	return ReplicaInfo{
 		GCThreshold: local.replica.GetState().GetReadThreshold(),
 		Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.GetRequestCount(),
-		Boundary: local.replica.GetState().Boundary, IsMerging: local.replica.IsMerging(),
+		Boundary: local.replica.GetState().Boundary, IsMerging: local.replica.IsMerging(), WeightedRequestCount: local.getWeightedRequestCount(),
 	}
 }
 

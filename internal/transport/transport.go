@@ -65,6 +65,8 @@ type Transport interface {
 	// GetBootID returns the latest known boot of node, or zero. In a handler, it is the boot that
 	// sent the message: once a boot has been seen, messages from earlier boots are dropped.
 	GetBootID(node identity.NodeID) identity.BootID
+	// GetSegmentCounts returns the counts of the current connection to node, or zeros.
+	GetSegmentCounts(node identity.NodeID) SegmentCounts
 	// SubscribeDisconnect adds a callback for a connection that breaks or cannot be established.
 	// Messages sent earlier may have been lost. The callback never runs inside Send.
 	SubscribeDisconnect(callback func(node identity.NodeID))

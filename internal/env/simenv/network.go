@@ -22,7 +22,12 @@ type Conditions struct {
 	// messages overtake it. All others arrive in order.
 	ReorderProbability float64
 	ReorderDelay       time.Duration
+	// RetransmitProbability models loss under TCP: a retransmission delays the message and all later ones.
+	RetransmitProbability float64
 }
+
+// retransmitLatency is short if later packets reveal the loss, and otherwise a timeout.
+var retransmitLatency = Latency{Min: time.Millisecond, Max: 10 * time.Millisecond, TailProbability: 0.03, TailMax: 200 * time.Millisecond}
 
 // DefaultConditions is a healthy data center network.
 var DefaultConditions = Conditions{Latency: Latency{Min: 100 * time.Microsecond, Max: 600 * time.Microsecond}}
@@ -39,6 +44,7 @@ type link struct {
 	isBlocked       bool
 	conditions      *Conditions // Nil selects the world's conditions.
 	lastArrivalTime time.Duration
+	segmentCounts   transport.SegmentCounts
 }
 
 // SetConditions sets the conditions of every link that has none of its own.
@@ -119,6 +125,11 @@ func (world *World) transmit(from, to identity.NodeID, mayDuplicate bool, arrive
 		return
 	}
 	arrivalTime := max(state.lastArrivalTime, world.now+conditions.Latency.drawDelay(world.random))
+	state.segmentCounts.Sent++
+	if conditions.RetransmitProbability > 0 && drawOutcome(world.random, conditions.RetransmitProbability) {
+		state.segmentCounts.Retransmitted++
+		arrivalTime = max(arrivalTime, world.now+retransmitLatency.drawDelay(world.random))
+	}
 	extraDelay := Latency{Max: conditions.ReorderDelay}
 	if drawOutcome(world.random, conditions.DuplicateProbability) && mayDuplicate {
 		world.events.Push(arrivalTime+extraDelay.drawDelay(world.random), arrive)
@@ -211,6 +222,11 @@ func (network *Transport) GetBootID(node identity.NodeID) identity.BootID {
 		return process.bootID
 	}
 	return 0
+}
+
+// GetSegmentCounts implements transport.Transport. Each message is one segment.
+func (network *Transport) GetSegmentCounts(node identity.NodeID) transport.SegmentCounts {
+	return network.process.world.getLink(network.node, node).segmentCounts
 }
 
 // HasRoundTripSince reports whether peer has received a message that this process sent in or after the

@@ -44,6 +44,8 @@ type Process struct {
 	cycleEvent env.Timer
 	cycleTime  time.Duration
 	isInCycle  bool
+	// No cycle runs before the world time busyEndTime.
+	cpuTime, busyEndTime time.Duration
 	// batchInterval is zero unless the loop batches as under load. nextBatchTime is a world time.
 	batchInterval, nextBatchTime time.Duration
 
@@ -113,6 +115,25 @@ func (process *Process) SetClockOffset(offset time.Duration) { process.clockOffs
 
 // SetCycleLatency sets the delay before a cycle, during which its callbacks accumulate.
 func (process *Process) SetCycleLatency(latency Latency) { process.cycleLatency = latency }
+
+// ConsumeCPU delays the next cycle as if the process's only core had duration of further work. Callbacks take no time otherwise.
+func (process *Process) ConsumeCPU(duration time.Duration) {
+	process.cpuTime += duration
+	process.DelayCPU(duration)
+}
+
+// DelayCPU postpones the work of ConsumeCPU by duration, during which the core runs another program.
+func (process *Process) DelayCPU(duration time.Duration) {
+	process.busyEndTime = max(process.busyEndTime, process.world.now) + duration
+}
+
+// IsBusy reports whether ConsumeCPU or DelayCPU still delays the next cycle.
+func (process *Process) IsBusy() bool { return process.world.now < process.busyEndTime }
+
+// GetCPUTime returns the durations passed to ConsumeCPU, less the backlog.
+func (process *Process) GetCPUTime() time.Duration {
+	return process.cpuTime - max(0, process.busyEndTime-process.world.now)
+}
 
 // SetBatchInterval makes env.PhaseBatch run once per interval, as in a loaded node. Zero runs it in every cycle.
 func (process *Process) SetBatchInterval(interval time.Duration) { process.batchInterval = interval }
@@ -236,6 +257,10 @@ func (process *Process) requestCycle(earliest time.Duration) {
 func (process *Process) runCycle() {
 	process.cycleEvent = nil
 	if process.isPaused || process.isDead {
+		return
+	}
+	if process.IsBusy() {
+		process.requestCycle(process.busyEndTime)
 		return
 	}
 	process.isInCycle = true

@@ -23,6 +23,9 @@ const (
 	unsampledRequestCount = 256
 )
 
+// Each of these counts as much as one request.
+const rowsPerRequest, writtenBytesPerRequest, readBytesPerRequest = 4, 4 << 10, 16 << 10
+
 // requestExtent holds the lowest and the highest key that a request names.
 type requestExtent struct {
 	lowest, highest []byte
@@ -33,11 +36,17 @@ type requestExtent struct {
 // Sampler counts a shard's requests and remembers the extents of some.
 type Sampler struct {
 	requestCount uint64
-	extents      []requestExtent
+	// extraRowCount counts the mutations after the first of each request.
+	extraRowCount, writtenBytes uint64
+	extents                     []requestExtent
 }
 
 // RecordRequest counts request, whose routing key is key.
 func (sampler *Sampler) RecordRequest(key []byte, request *pb.Request) {
+	for index, mutation := range request.Write.GetMutations() {
+		sampler.extraRowCount += uint64(min(index, 1))
+		sampler.writtenBytes += uint64(len(mutation.Value))
+	}
 	var sample *requestExtent
 	switch sampler.requestCount++; {
 	case sampler.requestCount <= unsampledRequestCount:
@@ -113,6 +122,12 @@ func findSeparator(lower, upper []byte) []byte {
 
 // GetRequestCount returns the number of recorded requests.
 func (sampler *Sampler) GetRequestCount() uint64 { return sampler.requestCount }
+
+// GetWeightedRequestCount adds the rows and bytes of the recorded writes, and readBytes of results, to the number of requests.
+func (sampler *Sampler) GetWeightedRequestCount(readBytes uint64) uint64 {
+	return sampler.requestCount + sampler.extraRowCount/rowsPerRequest + sampler.writtenBytes/writtenBytesPerRequest +
+		readBytes/readBytesPerRequest
+}
 
 // ClearSamples keeps only the count, as after a split.
 func (sampler *Sampler) ClearSamples() { sampler.extents = nil }
