@@ -157,7 +157,7 @@ func testPagedScan(t *testing.T, runner commandRunner) {
 
 	report := runJSON[verifyReport](runner, "verify", "--prefix", "scan/")
 	require.Equal(t, verifyReport{IsConsistent: true, ReadTimestamp: report.ReadTimestamp, ShardCount: 2, ReplicaCount: 10, RowCount: 2700,
-		Problems: []verifyProblem{}}, report)
+		LastReadTimestamp: report.ReadTimestamp, Problems: []verifyProblem{}}, report)
 }
 
 func testSavedBatchForms(t *testing.T, runner commandRunner) {

@@ -1,3 +1,4 @@
+// Package purgepb holds the stored and exchanged messages of purges, holds and seals.
 package purgepb
 
 import (
