@@ -27,6 +27,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Searching and expiring many receipts](receipt-search.md)
 - [Deduplication results and tombstones in memory](sealed-results.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
+- [Erasing by replacing blocks](table-revisions.md)
 - [Seals](seals.md)
 - [Fences against delayed changes](fences.md)
 - [Required fences and claims](required-fences-and-claims.md)

@@ -32,4 +32,4 @@ cannot bring a row back.
 The first version searched for one table at a time, and read 2,739 MiB in the first case: at 2% false positives, a large table's lookups reach every part
 of the older ones. One pass in key order halved that.
 
-One deleted row in the oldest table still rewrites that table, which is most of the shard.
+One deleted row in the oldest table still rewrote that table, which is most of the shard, until [revisions](table-revisions.md).

@@ -18,7 +18,7 @@ A checkpoint was the obvious fix, and only one of five. A test fails without eac
 | The log holds the rows too, within its budget | A full disk releases entries that are older than the history. |
 
 Samples show only range-deleted rows. Table footers now count point deletes, which are assumed to remove rows of average size.
-A [search for shadowed samples](bugs/point-delete-reclamation.md) added large and overwritten rows, and was undone.
+A [search for shadowed samples](bugs/point-delete-reclamation.md) added large and overwritten rows, and was undone. The [second attempt](table-revisions.md#garbage-in-stored-bytes) stayed.
 
 ## Rejected
 

@@ -49,7 +49,9 @@ func runErasure(harness *Harness) {
 
 	// These values reach the tables during the first step, beside one that is never deleted.
 	run.putValues("erasure/b/kept", "erasure/b/split/1", "erasure/b/split/2", "erasure/c/down", "erasure/d/held", "erasure/e/destroyed", "erasure/x/moved")
+	run.putLargeTable()
 	run.eraseEveryKind("idle", nil)
+	run.eraseFromLargeTable()
 	if !harness.IsShort {
 		harness.StartLoad(config.Load)
 		run.eraseEveryKind("loaded", func() {
@@ -83,6 +85,28 @@ func (run *erasureRun) putValues(keys ...string) {
 			run.Abort("the search finds the value of %s in %d files, expected at least 3", key, len(paths))
 		}
 	}
+}
+
+const revisedKey = "erasure/b/large/0500/purged"
+
+// putLargeTable surrounds revisedKey with so many rows that its erasure replaces only its block.
+func (run *erasureRun) putLargeTable() {
+	var batch client.Batch
+	for row := range 1000 {
+		var value []byte
+		for range 128 {
+			value = binary.LittleEndian.AppendUint64(value, run.Random.Uint64())
+		}
+		batch.Put(fmt.Appendf(nil, "erasure/b/large/%04d", row), value)
+	}
+	_, err := run.Client.Write(run.Context, &batch)
+	run.RequireNoError(err, "write the rows of a large table")
+	run.putValues(revisedKey)
+}
+
+func (run *erasureRun) eraseFromLargeTable() {
+	run.waitUntilErased("large table", run.purgePrefixes(revisedKey), revisedKey)
+	run.ExpectAtLeast("revision_count", run.SumCounter("store_engine_revision_count", run.Cluster.Nodes...), 1)
 }
 
 // findFiles returns the files that hold part of a value of keys, among those in the nodes' data

@@ -182,6 +182,13 @@ func (file faultyFile) Truncate(size int64) error {
 	return file.File.Truncate(size)
 }
 
+func (file faultyFile) PunchHole(offset, length int64) error {
+	if err := file.system.beginChange(operationTruncate, file.directory); err != nil {
+		return err
+	}
+	return file.File.PunchHole(offset, length)
+}
+
 // limitedFile refuses a write that would grow the data directory beyond Faults.CapacityBytes.
 type limitedFile struct {
 	env.File

@@ -35,7 +35,7 @@ var deletionPatterns = []deletionPattern{
 	{name: "rolling", rowsPerUnit: 1, unitsPerWrite: 1, isShuffled: true, isRolling: true},
 	{name: "scattered", rowsPerUnit: 2, unitsPerWrite: 1, isShuffled: true},
 	{name: "batched", rowsPerUnit: 5, unitsPerWrite: 100, isShuffled: true},
-	{name: "sequential", rowsPerUnit: 10, unitsPerWrite: 10},
+	{name: "sequential", rowsPerUnit: 10, unitsPerWrite: 1},
 }
 
 // patternShard records when each row was written and deleted.

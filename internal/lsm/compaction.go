@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 const (
@@ -56,6 +57,8 @@ type Compaction struct {
 	Priority float64
 	// InputBytes estimates the table bytes to read.
 	InputBytes int64
+	// IsErasure is set if the plan serves PlanOptions.EraseThrough.
+	IsErasure bool
 	// ReclamationBytes estimates the output of a plan that PlanOptions.MinReclaimedFraction has caused.
 	ReclamationBytes int64
 
@@ -63,7 +66,6 @@ type Compaction struct {
 	splitCount int64
 	inputs     []liveTable
 	// An erasure selects its inputs again when it runs. cleanTables then are the other tables that reach the GC threshold.
-	isErasure   bool
 	cleanTables []liveTable
 	// readThreshold is zero unless the plan applies PlanOptions.ReadThreshold.
 	readThreshold hlc.Timestamp
@@ -93,7 +95,7 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		return nil
 	}
 	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
-	compaction.isErasure, compaction.readThreshold = priority != fullDiskPriority && view.needsErasure(options), readThreshold
+	compaction.IsErasure, compaction.readThreshold = priority != fullDiskPriority && view.needsErasure(options), readThreshold
 	compaction.isReclamation = priority == fullDiskPriority || priority == 0
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
@@ -185,6 +187,11 @@ func containsFile(tables []liveTable, file *tableFile) bool {
 	return slices.ContainsFunc(tables, func(live liveTable) bool { return live.file == file })
 }
 
+// findNumber returns the index of the table in the file number, or -1.
+func findNumber(tables []liveTable, number table.Number) int {
+	return slices.IndexFunc(tables, func(live liveTable) bool { return live.file.number == number })
+}
+
 // Run merges the tables with the GC threshold and tombstones of the last published checkpoint.
 // It does nothing if the plan is outdated, or if the tree is split or closed before it ends.
 func (compaction *Compaction) Run() error {
@@ -212,7 +219,7 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	base := view.version // Keeping the view would keep its write buffers.
 	defer base.releaseVersion()
-	if compaction.isErasure {
+	if compaction.IsErasure {
 		search := garbageSearch{base: base, isCancelled: compaction.isCancelled, pace: engine.options.PaceCompaction}
 		var err error
 		if compaction.inputs, compaction.cleanTables, err = search.findGarbage(); err != nil {
@@ -234,7 +241,6 @@ func (compaction *Compaction) mergeTables() error {
 			others = append(others, live)
 		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
 			input.tables = append(input.tables, live)
-			builder.expectedBytes += live.file.FileBytes - live.garbageBytes
 			builder.isLongLived = builder.isLongLived || live.file.MaxTimestamp >= getMinTimestamp(compaction.inputs).Add(longLivedDuration)
 		}
 	}
@@ -242,24 +248,36 @@ func (compaction *Compaction) mergeTables() error {
 		return nil
 	}
 	builder.bypassesPageCache = areMostlyUncached(input.tables)
+	if compaction.IsErasure {
+		builder.beginRevisions(base.selectRevisedTables(input.tables))
+	}
+	merged := slices.DeleteFunc(slices.Clone(input.tables), func(live liveTable) bool { return builder.findRevision(live.file.Table) != nil })
+	for _, live := range merged {
+		builder.expectedBytes += live.file.FileBytes - live.garbageBytes
+	}
 	outputs, err := builder.buildTable(openGarbageFilter(input, base.deleteThreshold, others), compaction.isCancelled)
 	if err != nil {
-		if compaction.isReclamation && !compaction.isErasure && builder.writer != nil {
+		if compaction.isReclamation && !compaction.IsErasure && builder.writer != nil {
 			base.failedOutputBytes.Store(makeReclamationKey(compaction.inputs), builder.writer.GetWrittenBytes())
 		}
 		return err
 	}
 	for _, live := range outputs {
-		engine.compactedBytes.Add(live.file.FileBytes)
-		if err := compaction.warmOutput(live.file, input.tables, containsFile(compaction.inputs, base.tables[0].file)); err != nil {
+		sources, writtenBytes := merged, live.file.Length
+		if index := findNumber(input.tables, live.file.number); index >= 0 {
+			sources, writtenBytes = input.tables[index:index+1], live.file.Length-input.tables[index].file.Length
+			engine.revisionCount.Add(1)
+		}
+		engine.compactedBytes.Add(writtenBytes)
+		if err := compaction.warmOutput(live.file, sources, containsFile(sources, base.tables[0].file)); err != nil {
 			return err
 		}
 	}
 	return compaction.commitTables(outputs, base.gcThreshold, others)
 }
 
-// commitTables puts outputs at the position of the first input. threshold and others are the GC
-// threshold and the remaining tables of the version that was merged, without cleanTables.
+// commitTables puts each revision at the position of its source, and the merged output at that of its first input. threshold and
+// others are the GC threshold and the remaining tables of the version that was merged, without cleanTables.
 func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Timestamp, others []liveTable) error {
 	tree := compaction.tree
 	tree.commitMutex.Lock()
@@ -272,16 +290,22 @@ func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Ti
 	if compaction.isCancelled() {
 		return nil
 	}
-	var tables []liveTable
+	var tables, revisions []liveTable
+	merged := slices.DeleteFunc(slices.Clone(outputs), func(live liveTable) bool { return live.file.IsRevision() })
 	for _, live := range view.tables {
+		if index := findNumber(outputs, live.file.number); index >= 0 {
+			outputs[index].newerRewrittenBytes = live.newerRewrittenBytes
+			tables, revisions = append(tables, outputs[index]), append(revisions, outputs[index])
+			continue
+		}
 		if containsFile(compaction.inputs, live.file) {
-			tables, outputs = append(tables, outputs...), nil
+			tables, merged = append(tables, merged...), nil
 			continue
 		}
 		if containsFile(compaction.cleanTables, live.file) {
 			live.gcThreshold = max(live.gcThreshold, threshold)
 		}
-		for _, output := range outputs {
+		for _, output := range merged {
 			live.newerRewrittenBytes += output.file.FileBytes
 		}
 		tables = append(tables, live)
@@ -294,12 +318,15 @@ func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Ti
 			shadowedFrom = 0
 		}
 	}
-	if change.Checkpoint.ShadowedFrom = shadowedFrom; compaction.isErasure {
+	if change.Checkpoint.ShadowedFrom = shadowedFrom; compaction.IsErasure {
 		change.Checkpoint.ErasedThrough = uint64(threshold)
 	}
 	staged := tree.engine.stageVersion(view.record, change, tables, view.published)
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err
+	}
+	for _, live := range revisions {
+		tree.engine.files.adoptRevision(live.file)
 	}
 	tree.updateView(func(next *View) { next.readThreshold = max(next.readThreshold, compaction.readThreshold) })
 	tree.installVersion(staged.version, 0, nil)

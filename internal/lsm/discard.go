@@ -34,7 +34,7 @@ func (set *fileSet) markUnusedFile(number table.Number) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	file := set.files[number]
-	if file == nil || file.referenceCount > 0 || set.isFrozen {
+	if file == nil || !file.isUnused() || set.isFrozen {
 		return false
 	}
 	file.wasObsolete = true

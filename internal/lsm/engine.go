@@ -60,6 +60,8 @@ type Options struct {
 	SubmitTask func(task func())
 	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
 	PageWorkLimit int
+	// MinRevisedBytes is the size from which an erasure may replace single blocks of a table.
+	MinRevisedBytes int64
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -90,7 +92,7 @@ type Engine struct {
 	bufferBytes                                                         atomic.Int64
 	flushedBytes, compactedBytes                                        atomic.Int64
 	checkpointCount, compactionCount, copiedBlockCount, reusedFileCount atomic.Int64
-	limitedPageCount, indexedPageCount, indexingWork                    atomic.Int64
+	limitedPageCount, indexedPageCount, indexingWork, revisionCount     atomic.Int64
 }
 
 // TreeSpec identifies a tree and gives the metadata of its next checkpoint. The engine retains its slices.
@@ -139,6 +141,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	}
 	options.PageWorkLimit = cmp.Or(options.PageWorkLimit, defaultPageWorkLimit)
 	options.VisibilityBytes = cmp.Or(options.VisibilityBytes, defaultVisibilityBytes)
+	options.MinRevisedBytes = cmp.Or(options.MinRevisedBytes, defaultMinRevisedBytes)
 	if options.SubmitTask == nil {
 		options.SubmitTask = func(task func()) { task() }
 	}
@@ -199,7 +202,7 @@ func (engine *Engine) listFiles() error {
 	if err != nil {
 		return fmt.Errorf("list directory %s: %w", engine.options.Directory, err)
 	}
-	engine.files.files = map[table.Number]*tableFile{}
+	engine.files.files, engine.files.untrimmed = map[table.Number]*tableFile{}, map[table.Number]bool{}
 	for _, name := range names {
 		if number, isTable := table.ParseFileName(name); isTable {
 			engine.files.addRecoveredFile(number, 0)
@@ -240,7 +243,7 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 	// A file without the expected ID may hold rows of any age, so the checkpoint's watermark does not apply to it.
 	var openError error
 	for index, live := range tables {
-		err := engine.openReferencedTable(live.file, table.ID(record.Tables[index].Id))
+		err := engine.openReferencedTable(live.file, record.Tables[index], getRecordSpan(record))
 		if openError = cmp.Or(openError, err); err == nil {
 			engine.files.raiseWatermark(live.file, hlc.Timestamp(record.ErasedThrough))
 		}
@@ -264,17 +267,21 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
 }
 
-// openReferencedTable opens file unless it is open, and checks that it is the table that a checkpoint names.
-func (engine *Engine) openReferencedTable(file *tableFile, expectedID table.ID) (err error) {
-	if file.Table == nil {
-		if file.Table, err = engine.tables.OpenTable(file.number); err != nil {
-			return err
-		}
+// openReferencedTable opens file unless it is open, and checks that it is the table that the checkpoint of span names.
+func (engine *Engine) openReferencedTable(file *tableFile, reference *manifestpb.Table, span keyspan.Span) (err error) {
+	wasOpen := file.Table != nil
+	if !wasOpen {
+		file.Table, err = engine.tables.OpenRevision(file.number, int64(reference.Length))
 	}
-	if file.ID != expectedID {
-		return fmt.Errorf("%w: table %d has ID %#x, but the manifest expects %#x", ErrCorruption, file.number, file.ID, expectedID)
+	switch {
+	case err != nil:
+		return err
+	case file.ID != table.ID(reference.Id):
+		return fmt.Errorf("%w: table %d has ID %#x, but the manifest expects %#x", ErrCorruption, file.number, file.ID, reference.Id)
+	case wasOpen:
+		return nil
 	}
-	return nil
+	return engine.files.recoverRevisions(file, span)
 }
 
 func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {
@@ -397,6 +404,8 @@ type EngineStats struct {
 	CheckpointCount, CompactionCount int64
 	// CopiedBlockCount counts the blocks that compactions wrote without encoding them again.
 	CopiedBlockCount int64
+	// RevisionCount counts the tables in which an erasure has replaced single blocks.
+	RevisionCount int64
 	// ReusedFileCount counts the tables that overwrote an obsolete one.
 	ReusedFileCount int64
 	// VisibilityBytes is the memory that Options.VisibilityBytes bounds.
@@ -418,7 +427,7 @@ func (engine *Engine) GetStats() EngineStats {
 		CheckpointCount: engine.checkpointCount.Load(), CompactionCount: engine.compactionCount.Load(), CopiedBlockCount: engine.copiedBlockCount.Load(),
 		ReusedFileCount: engine.reusedFileCount.Load(), VisibilityBytes: engine.visibilityBudget.GetUsedBytes(),
 		LimitedPageCount: engine.limitedPageCount.Load(), IndexedPageCount: engine.indexedPageCount.Load(),
-		IndexingWork: engine.indexingWork.Load(),
+		IndexingWork: engine.indexingWork.Load(), RevisionCount: engine.revisionCount.Load(),
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()

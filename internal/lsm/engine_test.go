@@ -268,7 +268,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 
 // Every release must read these directories. A new format gets a new one.
 func TestGoldenDirectoriesOpen(t *testing.T) {
-	for _, name := range []string{"format-1", "format-2", "format-3", "format-4"} {
+	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5"} {
 		t.Run(name, func(t *testing.T) { checkGoldenDirectory(t, filepath.Join("testdata", name)) })
 	}
 }

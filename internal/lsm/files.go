@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,6 +24,7 @@ type tableFile struct {
 
 	// fileSet.mutex guards these fields.
 	referenceCount int
+	revisionState
 	// wasObsolete keeps the file from becoming a spare later: it was one, or a failed removal may have unlinked it.
 	wasObsolete bool
 	// erasedThrough is the file's watermark while no checkpoint accounts for it.
@@ -40,6 +40,8 @@ type fileSet struct {
 	lastNumber table.Number
 	// watermarks has the keys and erasedThrough of each of files.
 	watermarks watermark.Index[table.Number]
+	// untrimmed holds the files that may have data of another revision than the one in files.
+	untrimmed map[table.Number]bool
 	// isFrozen is set once the manifest's durable contents are unknown.
 	isFrozen bool
 	spares   spareSet
@@ -70,7 +72,8 @@ func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
 
 // indexWatermark follows each change of the file's keys or erasedThrough. The caller holds mutex.
 func (set *fileSet) indexWatermark(file *tableFile) {
-	set.watermarks.SetFile(file.number, file.keys, file.erasedThrough)
+	oldest := cmp.Or(set.files[file.number].previous, set.files[file.number])
+	set.watermarks.SetFile(file.number, oldest.keys, oldest.erasedThrough)
 }
 
 // releaseFiles drops one reference to each of files that is not nil, atomically.
@@ -107,7 +110,7 @@ func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFi
 	}
 	var obsolete []*tableFile
 	for number, file := range set.files {
-		if file.referenceCount == 0 && !checkpoints.IsReferenced(number) {
+		if file.isUnused() && !checkpoints.IsReferenced(number) {
 			obsolete = append(obsolete, file)
 		}
 	}
@@ -122,12 +125,18 @@ func (engine *Engine) removeObsoleteFiles() error {
 }
 
 func (engine *Engine) removeObsoleteFilesLocked() error {
+	if err := engine.unlinkFilesLocked(); err != nil {
+		return err
+	}
+	return engine.trimFilesLocked()
+}
+
+func (engine *Engine) unlinkFilesLocked() error {
 	set := &engine.files
 	obsolete := set.listObsoleteFiles(engine.manifest)
 	obsolete = slices.DeleteFunc(obsolete, func(file *tableFile) bool {
-		if file.Table != nil {
-			file.ReleaseResources()
-		}
+		file.releaseResources()
+		file.previous.releaseResources()
 		return set.keepSpare(file)
 	})
 	if len(obsolete) == 0 {
@@ -145,6 +154,7 @@ func (engine *Engine) removeObsoleteFilesLocked() error {
 	defer set.mutex.Unlock()
 	for _, file := range obsolete {
 		delete(set.files, file.number)
+		delete(set.untrimmed, file.number)
 		set.watermarks.RemoveFile(file.number)
 	}
 	return nil
@@ -166,100 +176,4 @@ func (engine *Engine) syncDirectory() error {
 		return fmt.Errorf("sync directory %s: %w", engine.options.Directory, err)
 	}
 	return nil
-}
-
-// tableBuilder writes at most one table. The file is created with the first entry.
-type tableBuilder struct {
-	engine *Engine
-	// span contains the keys of the entries.
-	span keyspan.Span
-	// gcThreshold is the one that the entries were filtered with.
-	gcThreshold hlc.Timestamp
-	// erasedThrough is the watermark of the entries' source.
-	erasedThrough hlc.Timestamp
-	// isLongLived is set if the table is unlikely to be rewritten soon.
-	isLongLived       bool
-	bypassesPageCache bool
-	// pace may be nil.
-	pace func(byteCount int)
-
-	// expectedBytes estimates the table's size, to choose a spare.
-	expectedBytes int64
-
-	file, spare *tableFile
-	writer      *table.Writer
-}
-
-func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
-	if builder.file == nil {
-		builder.file = builder.engine.files.allocateFile(builder.span, builder.erasedThrough)
-		id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), table.CompressionFast
-		if builder.isLongLived {
-			compression = table.CompressionSmall
-		}
-		if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
-			builder.engine.reusedFileCount.Add(1)
-			builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, id, compression)
-		} else {
-			builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, id, compression)
-		}
-		if err != nil {
-			return err
-		}
-		builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
-	}
-	return builder.writer.Add(entry)
-}
-
-// mayCopyFrom is false before the first entry, and if source's blocks should be compressed harder.
-func (builder *tableBuilder) mayCopyFrom(source *table.Table) bool {
-	return builder.writer != nil && (!builder.isLongLived || source.MaxTimestamp >= source.MinTimestamp.Add(longLivedDuration))
-}
-
-// finishTable makes the table durable and returns it, or nothing if it has no entry.
-func (builder *tableBuilder) finishTable() (_ []liveTable, err error) {
-	if builder.file == nil {
-		return nil, nil
-	}
-	if builder.file.Table, err = builder.writer.Finish(); err != nil {
-		return nil, err
-	}
-	return []liveTable{{file: builder.file, gcThreshold: builder.gcThreshold}}, builder.engine.syncDirectory()
-}
-
-// buildTable writes the entries of filter and closes it. It polls isCancelled.
-func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func() bool) ([]liveTable, error) {
-	var err error
-	for err == nil {
-		entry := filter.nextEntry()
-		if entry == nil {
-			break
-		}
-		if whole, isFound := filter.findWholeBlock(); isFound && builder.mayCopyFrom(whole.GetTable()) && filter.keepBlock(whole) {
-			err = builder.writer.AddBlock(whole)
-			builder.engine.copiedBlockCount.Add(1)
-		} else {
-			err = builder.addEntry(entry)
-		}
-		if isCancelled() {
-			err = ErrClosed
-		}
-	}
-	if err = errors.Join(filter.close(), err); err != nil {
-		return nil, err
-	}
-	if builder.file != nil {
-		builder.file.hasRewrittenVersions = filter.rewritten.Timestamp != 0
-	}
-	return builder.finishTable()
-}
-
-// releaseTable ends the builder's reference. The file is obsolete unless a version includes it.
-func (builder *tableBuilder) releaseTable() {
-	if builder.writer != nil {
-		builder.writer.Abort()
-	}
-	// After a failure, the new file may still hold the spare's contents. One pass removes both.
-	builder.engine.files.releaseFiles(builder.file, builder.spare)
-	builder.file, builder.spare, builder.writer = nil, nil, nil
 }

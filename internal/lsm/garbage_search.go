@@ -38,7 +38,8 @@ func (search *garbageSearch) findGarbage() (merged, clean []liveTable, _ error) 
 	base := search.base
 	search.tables, search.needsMerge = base.listOldTables(), map[*tableFile]bool{}
 	for _, live := range search.tables {
-		search.needsMerge[live.file] = live.garbageBytes > 0 || live.file.GetGarbageTimestamp(base.deleteThreshold) <= base.gcThreshold ||
+		search.needsMerge[live.file] = live.garbageBytes > live.getFragmentedBytes() ||
+			live.file.GetGarbageTimestamp(base.deleteThreshold) <= base.gcThreshold ||
 			!base.span.ContainsSpan(live.file.Span) || !live.file.HasFilterBlocks() || search.hasHiddenVersion(live)
 	}
 	search.findOverwrites()

@@ -85,7 +85,7 @@ func newModel(t *testing.T, seed uint64) *model {
 func (model *model) openEngine() (recovered []Recovered) {
 	var err error
 	model.engine, recovered, err = Open(Options{
-		FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3,
+		FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3, MinRevisedBytes: 1,
 		PageWorkLimit: 1 << model.random.IntN(12), VisibilityBytes: 1 << (10 + model.random.IntN(10)),
 	})
 	require.NoError(model.t, err)

@@ -8,6 +8,9 @@ import (
 // minFreedFraction is the part of a tree from which a higher GC threshold is worth a log entry and a checkpoint.
 const minFreedFraction = 0.02
 
+// rawToStoredRatio is the typical compression, by which the bytes of tables compare with those of write buffers.
+const rawToStoredRatio = 2
+
 // FreesSpace reports whether raising the GC threshold from current to next would make garbage of at least
 // minFreedFraction of the tree's keys and values, and of at least minBytes. It does no I/O.
 func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
@@ -17,29 +20,39 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	}
 	before, after := view.tombstones.NewCursor(current), view.tombstones.NewCursor(next)
 	var totalBytes, freedBytes float64
-	addSample := func(key []byte, origin, commit hlc.Timestamp, byteCount float64) {
-		if view.span.ContainsKey(key) {
-			if totalBytes += byteCount; after.IsHidden(key, origin, commit) && !before.IsHidden(key, origin, commit) {
-				freedBytes += byteCount
+	// The samples of tables show which rows are shadowed. Those of buffers do not, but the number of point deletes suggests it.
+	var shadowedBytes float64
+	addSample := func(sample table.Sample, shadowedFrom hlc.Timestamp, byteCount float64) {
+		if !view.span.ContainsKey(sample.Key) {
+			return
+		}
+		totalBytes += byteCount
+		if !after.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
+			if current < shadowedFrom && shadowedFrom <= next {
+				shadowedBytes += byteCount
 			}
+		} else if !before.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
+			freedBytes += byteCount
 		}
 	}
 	deletes := deleteRatio{after: current, through: next}
 	for _, live := range view.tables {
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
-		for _, sample := range live.file.Samples {
-			addSample(sample.Key, sample.Origin, sample.Timestamp, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
+		for index, sample := range live.file.SpaceSamples {
+			share := float64(sample.Weight) / float64(live.file.SpaceWeight)
+			addSample(sample.Sample, live.getShadowedFrom(index), share*rawToStoredRatio*float64(live.file.StoredBytes))
 		}
 	}
 	// Another replica may have flushed the rows that are in this one's buffers.
 	for _, buffer := range view.buffers {
 		deletes.addSource(buffer.getCounts())
 		buffer.sampleEntries(bufferSampleCount, func(entry *table.Entry, weight float64) bool {
-			addSample(entry.Key, entry.GetOrigin(), entry.Timestamp, weight*float64(len(entry.Key)+len(entry.Value)))
+			sample := table.Sample{Key: entry.Key, Origin: entry.GetOrigin(), Timestamp: entry.Timestamp}
+			addSample(sample, hlc.MaxTimestamp, weight*float64(len(entry.Key)+len(entry.Value)))
 			return true
 		})
 	}
-	freedBytes += deletes.getFraction() * totalBytes
+	freedBytes += max(shadowedBytes, deletes.getFraction()*totalBytes)
 	return freedBytes > max(minFreedFraction*totalBytes, float64(minBytes))
 }
 
@@ -59,29 +72,28 @@ func (ratio *deleteRatio) getFraction() float64 {
 }
 
 // selectReclamation returns the table with the most garbage for its size, or else all tables that reach the GC threshold
-// if enough of their rows have point deletes. outputBytes estimates the result, and is at most options.MaxReclamationBytes.
+// if enough of their bytes are shadowed. outputBytes estimates the result, and is at most options.MaxReclamationBytes.
 func (current *version) selectReclamation(options PlanOptions) (inputs []liveTable, outputBytes int64) {
 	bestFraction := options.MinReclaimedFraction
 	if bestFraction == 0 {
 		return nil, 0
 	}
 	oldTables := current.listOldTables()
-	deletes := deleteRatio{through: current.gcThreshold}
-	var totalLiveBytes int64
+	var totalLiveBytes, shadowedBytes int64
 	for index, live := range oldTables {
 		liveBytes, fraction := live.file.FileBytes-live.garbageBytes, float64(live.garbageBytes)/float64(live.file.FileBytes)
+		if !options.IsDiskFull { // The next erasure merges a fragmented table anyway.
+			fraction -= float64(live.getFragmentedBytes()) / float64(live.file.FileBytes)
+		}
 		single := oldTables[index : index+1]
 		if fraction >= bestFraction && current.mayOutputFit(single, liveBytes, options) {
 			inputs, outputBytes, bestFraction = single, liveBytes, fraction
 		}
-		deletes.addSource(live.file.EntryCount, live.file.Deletes)
-		if live.gcThreshold > current.deleteThreshold { // Another merge would keep these point deletes again.
-			deletes.deleteCount -= live.file.Deletes.EstimateCount(live.gcThreshold) - live.file.Deletes.EstimateCount(current.deleteThreshold)
-		}
-		totalLiveBytes += liveBytes
+		totalLiveBytes, shadowedBytes = totalLiveBytes+liveBytes, shadowedBytes+current.estimateShadowedBytes(live)
 	}
-	mergedBytes := int64(float64(totalLiveBytes) * (1 - deletes.getFraction()))
-	if inputs == nil && deletes.getFraction() >= bestFraction && current.mayOutputFit(oldTables, mergedBytes, options) {
+	mergedBytes := totalLiveBytes - shadowedBytes
+	if inputs == nil && float64(shadowedBytes) > bestFraction*float64(totalLiveBytes) &&
+		current.mayOutputFit(oldTables, mergedBytes, options) {
 		return oldTables, mergedBytes
 	}
 	return inputs, outputBytes
@@ -98,7 +110,7 @@ func makeReclamationKey(inputs []liveTable) reclamationKey {
 }
 
 // mayOutputFit reports whether both estimatedBytes and the output of the last failed merge of inputs are within
-// options.MaxReclamationBytes. The estimate is far too low if the remaining rows are larger or less compressible than the deleted ones.
+// options.MaxReclamationBytes. The estimate can be far too low for tables of earlier formats.
 func (current *version) mayOutputFit(inputs []liveTable, estimatedBytes int64, options PlanOptions) bool {
 	if failedBytes, hasFailed := current.failedOutputBytes.Load(makeReclamationKey(inputs)); hasFailed {
 		estimatedBytes = max(estimatedBytes, failedBytes.(int64))

@@ -6,8 +6,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
@@ -68,6 +71,16 @@ func TestPurgeAmongAFewLargeCompressibleRowsFreesItsSpace(t *testing.T) {
 	require.True(t, isPurgeReclaimed(t, 16, 4<<20))
 }
 
+// sampleAsEarlierFormat makes the estimates of the first table follow its raw bytes.
+func (shard *fixture) sampleAsEarlierFormat() {
+	live := &shard.peekView().tables[0]
+	file := live.file
+	file.SpaceSamples, file.SpaceWeight, live.shadows = nil, int64(len(file.Samples)), nil
+	for _, sample := range file.Samples {
+		file.SpaceSamples = append(file.SpaceSamples, table.SpaceSample{Sample: sample, ShadowedFrom: hlc.MaxTimestamp, Weight: 1})
+	}
+}
+
 func TestRewriteThatDidNotFitIsRepeatedOnlyWithMoreSpace(t *testing.T) {
 	const smallRowCount, freeBytes = 2000, 1200 << 10
 	deletions := map[string]func(shard *fixture){
@@ -89,8 +102,10 @@ func TestRewriteThatDidNotFitIsRepeatedOnlyWithMoreSpace(t *testing.T) {
 				shard.Put(fmt.Appendf(nil, "b/%04d", row), value, 1, tombstone.RequestID{})
 			}
 			shard.publishCheckpoint(0)
+			shard.sampleAsEarlierFormat()
 			deleteRows(shard)
 			shard.publishCheckpoint(10)
+			shard.searchShadows()
 			options := PlanOptions{IsDiskFull: true, MinReclaimedFraction: 0.1, MaxReclamationBytes: freeBytes}
 			// Another writer has taken the space at first, which says nothing about the output.
 			for _, spaceBytes := range []int64{0, freeBytes} {
@@ -107,4 +122,75 @@ func TestRewriteThatDidNotFitIsRepeatedOnlyWithMoreSpace(t *testing.T) {
 			require.Nil(t, shard.PlanCompaction(options))
 		})
 	}
+}
+
+func (shard *fixture) searchShadows() {
+	if search := shard.PlanShadowSearch(); search != nil {
+		search()
+	}
+}
+
+func TestOverwritesWithinOneTableFreeTheirSpace(t *testing.T) {
+	shard, random, value := newFixture(t), rand.NewChaCha8([32]byte{}), make([]byte, 20<<10)
+	for row := range 100 {
+		_, _ = random.Read(value)
+		shard.Put(fmt.Appendf(nil, "%03d", row), value, 1, tombstone.RequestID{})
+		shard.putKeys(2, fmt.Sprintf("%03d", row))
+	}
+	require.True(t, shard.isDeletionReclaimed(func() {}))
+}
+
+func TestPointDeletesAndOverwritesOfLargeRowsFreeTheirSpace(t *testing.T) {
+	const rowCount, rowsPerLargeRow = 20_000, 100
+	isReclaimed := func(deleteRow func(shard *fixture, key string)) bool {
+		shard, largeValue := newFixture(t), make([]byte, 32<<10)
+		random := rand.NewChaCha8([32]byte{})
+		for row := range rowCount {
+			if key := fmt.Sprintf("%05d", row); row%rowsPerLargeRow != 0 {
+				shard.putKeys(1, key)
+			} else {
+				_, _ = random.Read(largeValue)
+				shard.Put([]byte(key), largeValue, 1, tombstone.RequestID{})
+			}
+		}
+		shard.publishCheckpoint(0)
+		initialBytes := shard.peekView().tables[0].file.FileBytes
+		for row := 0; row < rowCount; row += rowsPerLargeRow {
+			deleteRow(shard, fmt.Sprintf("%05d", row))
+		}
+		shard.searchShadows()
+		require.True(t, shard.FreesSpace(0, 10, initialBytes/2))
+		shard.publishCheckpoint(10)
+		shard.restartEngine()
+		shard.searchShadows()
+		if compaction := shard.PlanCompaction(PlanOptions{MinReclaimedFraction: 0.5, MaxReclamationBytes: 1 << 30}); compaction != nil {
+			require.NoError(t, compaction.Run())
+		}
+		var finalBytes int64
+		for _, live := range shard.peekView().tables {
+			finalBytes += live.file.FileBytes
+		}
+		return finalBytes < initialBytes/2
+	}
+	require.True(t, isReclaimed(func(shard *fixture, key string) { shard.deleteRange(key, key+"\x00", 2) }))
+	assert.True(t,
+		isReclaimed(func(shard *fixture, key string) { shard.Delete([]byte(key), 2, tombstone.RequestID{}) }))
+	assert.True(t, isReclaimed(func(shard *fixture, key string) { shard.putKeys(2, key) }))
+}
+
+func TestRangeDeleteOfAFewVeryLargeRowsFreesTheirSpace(t *testing.T) {
+	shard, largeValue := newFixture(t), make([]byte, 2<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(largeValue)
+	for row := range 20_000 {
+		shard.putKeys(1, fmt.Sprintf("a/%05d", row))
+	}
+	for row := range 3 {
+		shard.Put(fmt.Appendf(nil, "b/%d", row), largeValue, 1, tombstone.RequestID{})
+	}
+	assert.True(t, shard.isDeletionReclaimed(func() { shard.deleteRange("b/", "b0", 2) }))
+}
+
+func TestPurgeAmongManyCompressibleRowsFreesItsSpace(t *testing.T) {
+	require.True(t, isPurgeReclaimed(t, 0, 0))
+	assert.True(t, isPurgeReclaimed(t, 4096, 16<<10))
 }

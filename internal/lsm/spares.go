@@ -60,7 +60,8 @@ func (spares *spareSet) addFile(added spareFile) (isAdded bool) {
 func (set *fileSet) keepSpare(file *tableFile) (isKept bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if file.Table != nil && !file.wasObsolete && set.spares.addFile(spareFile{file: file, byteCount: file.FileBytes}) {
+	isSingleTable := file.Table != nil && !file.IsRevision() && !set.untrimmed[file.number]
+	if isSingleTable && !file.wasObsolete && set.spares.addFile(spareFile{file: file, byteCount: file.FileBytes}) {
 		file.referenceCount, isKept = 1, true
 	}
 	file.wasObsolete = true

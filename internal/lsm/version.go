@@ -40,8 +40,11 @@ type liveTable struct {
 	// gcThreshold is the threshold that the table was written with, or at which a garbageSearch has kept it.
 	gcThreshold hlc.Timestamp
 	// spanBytes estimates the file bytes within the version's span, and garbageBytes those that are
-	// outside it or hidden at the version's threshold.
+	// outside it, hidden at the version's threshold, or lost beside holes.
 	spanBytes, garbageBytes int64
+	// visibleSamples holds the indexes of the space samples that are not such garbage.
+	visibleSamples []uint8
+	shadows        *sampleShadows
 	// newerRewrittenBytes is the output of the compactions of later tables, since this one was written or opened.
 	newerRewrittenBytes int64
 }
@@ -92,19 +95,22 @@ func getRecordSpan(record *manifestpb.Checkpoint) keyspan.Span {
 }
 
 func (current *version) estimateBytes(live liveTable) liveTable {
-	samples := live.file.Samples
-	cursor := current.published.NewCursor(current.gcThreshold)
-	var spanCount, liveCount int64
-	for _, sample := range samples {
+	file, cursor := live.file, current.published.NewCursor(current.gcThreshold)
+	var spanWeight, visibleWeight int64
+	live.visibleSamples = make([]uint8, 0, len(file.SpaceSamples))
+	for index, sample := range file.SpaceSamples {
 		if current.span.ContainsKey(sample.Key) {
-			spanCount++
+			spanWeight += int64(sample.Weight)
 			if sample.Timestamp > current.gcThreshold || !cursor.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
-				liveCount++
+				visibleWeight, live.visibleSamples = visibleWeight+int64(sample.Weight), append(live.visibleSamples, uint8(index))
 			}
 		}
 	}
-	live.spanBytes = live.file.FileBytes * spanCount / int64(len(samples))
-	live.garbageBytes = live.file.FileBytes - live.file.FileBytes*liveCount/int64(len(samples))
+	live.spanBytes = file.FileBytes * spanWeight / file.SpaceWeight
+	live.garbageBytes = file.FileBytes - file.StoredBytes*visibleWeight/file.SpaceWeight
+	if live.shadows == nil {
+		live.shadows = newSampleShadows(file.SpaceSamples)
+	}
 	return live
 }
 
@@ -127,7 +133,7 @@ func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *mani
 	update := change.Checkpoint
 	for _, live := range tables {
 		update.Tables = append(update.Tables, &manifestpb.Table{
-			Number: uint64(live.file.Number), Id: uint64(live.file.ID), GcThreshold: uint64(live.gcThreshold),
+			Number: uint64(live.file.Number), Id: uint64(live.file.ID), GcThreshold: uint64(live.gcThreshold), Length: uint64(live.file.Length),
 		})
 	}
 	merged := manifest.MergeChange(previous, change)

@@ -59,6 +59,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"merge: finished":                           process.Directory.Merges.GetStats().FinishedCount,
 		"merge: cancelled":                          process.Directory.Merges.GetStats().CancelledCount,
 		"store: checkpoints":                        store.Replicas.Checkpoints,
+		"store: tables revised":                     uint64(store.Engine.RevisionCount),
 		"store: pages at the work limit":            uint64(store.Engine.LimitedPageCount),
 		"store: pages through a visibility index":   uint64(store.Engine.IndexedPageCount),
 		"store: compactions":                        uint64(store.Engine.CompactionCount),

@@ -106,6 +106,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
 			PageCacheBytes:         drawElement[int64](random, 8<<10, 4<<20),
 			VisibilityBytes:        drawElement[int64](random, 1<<10, 1<<20),
+			MinRevisedBytes:        1,
 			PageWorkLimit:          drawElement(random, 8, 64, 64, 0),
 			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
 			EntryCacheBytes:        drawElement[int64](random, 1, 1<<20),

@@ -16,9 +16,9 @@ const crossShardOperationBytes = 1 << 10
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
-	// VisibilityBytes and PageWorkLimit are those of lsm.Options.
-	VisibilityBytes int64
-	PageWorkLimit   int
+	// VisibilityBytes, MinRevisedBytes and PageWorkLimit are those of lsm.Options.
+	VisibilityBytes, MinRevisedBytes int64
+	PageWorkLimit                    int
 	// WriteBufferBytes bounds the write buffers, including those being flushed.
 	WriteBufferBytes int64
 	EntryCacheBytes  int64

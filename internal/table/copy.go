@@ -36,14 +36,12 @@ func (whole WholeBlock) ListEntries(firstIndex int) iter.Seq[*Entry] {
 // AddBlock appends the entries of whole, which must sort after the previous one, and moves its
 // cursor past them. The block keeps its compression.
 func (writer *Writer) AddBlock(whole WholeBlock) error {
-	writer.finishDataBlock()
-	for entry := range whole.ListEntries(0) {
-		writer.observeEntry(entry)
-	}
 	cursor := whole.cursor
 	stored := cursor.dataReader.getStoredBlock(cursor.bulkHandle)
-	writer.unindexed.handle = writer.storeEncodedBlock(stored[:len(stored)-checksumBytes])
-	writer.unindexed.largeBytes = countLargeBytes(len(cursor.leaf.data))
+	writer.addStoredBlock(cursor.leaf.data, func() blockHandle { return writer.storeEncodedBlock(stored[:len(stored)-checksumBytes]) })
 	cursor.leaf.low = cursor.leaf.high
 	return writer.err
 }
+
+// GetTable returns the table of an open cursor.
+func (cursor *Cursor) GetTable() *Table { return cursor.table }

@@ -3,6 +3,8 @@ package table
 const (
 	// maxWindowBytes bounds a read of several blocks.
 	maxWindowBytes = 256 << 10
+	// A read may pass over maxWindowGapBytes, such as a filter block. Neighbors in a revision can be far apart.
+	maxWindowGapBytes = 32 << 10
 	// A scan first reads the blocks of a page of 50 messages, and then twice as many each time.
 	minWindowBlockCount, maxWindowBlockCount = 3, 256
 	// From this count on, it also has the disk read ahead.
@@ -88,6 +90,7 @@ func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*
 		cursor.filter.ExcessWork += len(child.data) / BytesPerWork
 	}
 	if cursor.mode != ModeBulk {
+		parent.markReferenced() // Its eviction would take its children with it.
 		cursor.table.store.cache.addBlock(&parent.children[index], child)
 	}
 	return child, nil
@@ -122,8 +125,8 @@ func (cursor *Cursor) fillDataWindow(parent *blockRange, index int, mode ReadMod
 		blockCount = maxWindowBlockCount
 	}
 	window, isLast := cursor.selectWindow(parent, index, blockCount)
-	if cursor.mode == ModeBulk && !isLast {
-		window.length = max(window.length, min(maxWindowBytes, cursor.table.FileBytes-window.offset))
+	if cursor.mode == ModeBulk && !isLast && !cursor.table.IsRevision() {
+		window.length = max(window.length, min(maxWindowBytes, cursor.table.Length-window.offset))
 	}
 	if err := cursor.dataReader.fillWindow(cursor.table, window, mode); err != nil {
 		return err
@@ -150,7 +153,7 @@ func (cursor *Cursor) selectWindow(parent *blockRange, index, blockCount int) (w
 	for index += step; blockCount > 1 && parent.low <= index && index < parent.high; index, blockCount = index+step, blockCount-1 {
 		added := parent.getChildHandle(index)
 		start, end := min(window.offset, added.offset), max(window.getEnd(), added.getEnd())
-		if end-start > maxWindowBytes {
+		if end-start > min(maxWindowBytes, window.length+added.length+maxWindowGapBytes) {
 			break
 		}
 		window = blockHandle{start, end - start}

@@ -67,6 +67,13 @@ func (cache *fileCache) getPath(number Number) string {
 	return filepath.Join(cache.directory, number.GetFileName())
 }
 
+func (cache *fileCache) makeOpenError(number Number, cause error) error {
+	if errors.Is(cause, fs.ErrNotExist) {
+		return makeCorruptionError(number, "file %s is missing", cache.getPath(number))
+	}
+	return fmt.Errorf("open table %d: %w: %w", number, ErrUnreadable, cause)
+}
+
 func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -76,10 +83,8 @@ func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 		return file, nil
 	}
 	handle, err := cache.fs.Open(cache.getPath(number))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, makeCorruptionError(number, "file %s is missing", cache.getPath(number))
-	} else if err != nil {
-		return nil, fmt.Errorf("open table %d: %w: %w", number, ErrUnreadable, err)
+	if err != nil {
+		return nil, cache.makeOpenError(number, err)
 	}
 	handle.DisableReadahead() // Cursors know better which blocks they need.
 	file := &openFile{File: handle, number: number, referenceCount: 2}
@@ -178,15 +183,12 @@ func (cache *fileCache) getSize(number Number) (int64, error) {
 func (table *Table) VerifyPath() (err error) {
 	uncached := NewStore(Options{FS: table.store.files.fs, Directory: table.store.files.directory, MaxOpenFiles: 1})
 	defer uncached.files.evictAll()
-	named := &Table{store: uncached, Number: table.Number}
-	if named.FileBytes, err = uncached.files.getSize(table.Number); err != nil {
-		return err
-	}
+	named := &Table{store: uncached, Number: table.Number, Length: table.Length}
 	if _, err := named.readFooter(); err != nil {
 		return err
 	}
-	if named.ID != table.ID || named.FileBytes != table.FileBytes {
-		return makeCorruptionError(table.Number, "the file has ID %#x and %d bytes, expected %#x and %d", named.ID, named.FileBytes, table.ID, table.FileBytes)
+	if named.ID != table.ID {
+		return makeCorruptionError(table.Number, "the file has ID %#x, expected %#x", named.ID, table.ID)
 	}
 	return nil
 }
@@ -196,7 +198,10 @@ func (table *Table) VerifyMetadata() error {
 	if err := table.VerifyPath(); err != nil {
 		return err
 	}
-	reopened, err := table.store.readTable(table.Number)
+	reopened, err := table.store.readTable(table.Number, table.Length)
+	if err == nil {
+		_, err = reopened.readHoles()
+	}
 	if err != nil || !reopened.HasFilterBlocks() {
 		return err
 	}

@@ -29,6 +29,9 @@ type Properties struct {
 	Deletes DeleteSummary
 	// Samples are entries at equal distances in raw bytes, in order, starting with the first.
 	Samples []Sample
+	// SpaceSamples are entries at equal distances in stored bytes, in order. SpaceWeight is the sum of their weights.
+	SpaceSamples []SpaceSample
+	SpaceWeight  int64
 }
 
 // GetMinOrigin returns the lowest origin of any version.
@@ -74,8 +77,8 @@ type Sample struct {
 	Origin, Timestamp hlc.Timestamp
 }
 
-func (sample *Sample) appendRecord(destination []byte) []byte {
-	entry := Entry{Key: sample.Key, Timestamp: sample.Timestamp}
+func (sample *Sample) appendRecord(destination, value []byte) []byte {
+	entry := Entry{Key: sample.Key, Value: value, Timestamp: sample.Timestamp}
 	if sample.Origin != sample.Timestamp {
 		entry.LoadedOrigin = sample.Origin
 	}

@@ -36,7 +36,7 @@ func (reader *blockReader) containsBlock(handle blockHandle) bool {
 
 // fillWindow reads extent, which holds whole blocks.
 func (reader *blockReader) fillWindow(table *Table, extent blockHandle, mode ReadMode) (err error) {
-	if !(blockHandle{0, table.FileBytes}).containsBlock(extent) {
+	if !(blockHandle{0, table.Length}).containsBlock(extent) {
 		return makeCorruptionError(table.Number, "a block of %d bytes at offset %d is outside the file", extent.length, extent.offset)
 	}
 	reader.resetWindow()

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -137,5 +138,18 @@ func decodeRequestID(data []byte) tombstone.RequestID {
 		ClientID:  binary.BigEndian.Uint64(data),
 		Sequence:  binary.BigEndian.Uint64(data[8:]),
 		Timestamp: hlc.Timestamp(binary.BigEndian.Uint64(data[16:])),
+	}
+}
+
+// listRecords yields the entries of valid records. Each is valid until the next.
+func listRecords(records []byte) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		var entry Entry
+		for remaining := records; len(remaining) > 0; {
+			remaining = remaining[entry.DecodeRecord(remaining):]
+			if !yield(&entry) {
+				return
+			}
+		}
 	}
 }

@@ -41,6 +41,9 @@ type Writer struct {
 	collector     propertyCollector
 	compression   Compression
 	isOverwriting bool
+	sampler       spaceSampler
+	// reviser is nil unless the table is a revision.
+	reviser *reviser
 	// unindexed describes the last data block. It has a handle from when that is stored until the next key is known.
 	unindexed childReference
 	index     indexLevel
@@ -116,9 +119,26 @@ func (writer *Writer) observeEntry(entry *Entry) {
 
 func (writer *Writer) finishDataBlock() {
 	if len(writer.records) > 0 {
-		writer.unindexed.largeBytes = countLargeBytes(len(writer.records))
-		writer.unindexed.handle, writer.records = writer.storeBlock(writer.records), writer.records[:0]
+		writer.observeDataBlock(writer.records, writer.storeBlock(writer.records))
+		writer.records = writer.records[:0]
 	}
+}
+
+// addStoredBlock appends a data block that is encoded already. locateBlock returns its position in the file.
+func (writer *Writer) addStoredBlock(records []byte, locateBlock func() blockHandle) {
+	writer.finishDataBlock()
+	for entry := range listRecords(records) {
+		writer.observeEntry(entry)
+	}
+	writer.observeDataBlock(records, locateBlock())
+}
+
+// observeDataBlock follows observeEntry for the block's last entry.
+func (writer *Writer) observeDataBlock(records []byte, handle blockHandle) {
+	sampler := &writer.sampler
+	writer.unindexed.handle, writer.unindexed.largeBytes = handle, countLargeBytes(len(records))
+	sampler.addBlock(records, handle.length)
+	sampler.lastKey, sampler.lastTimestamp = append(sampler.lastKey[:0], writer.collector.lastKey...), writer.collector.lastTimestamp
 }
 
 func (writer *Writer) finishFilterBlock() {
@@ -183,6 +203,9 @@ func (writer *Writer) recordError(err error) {
 
 // Finish syncs and opens a table that has at least one entry. The caller syncs the directory.
 func (writer *Writer) Finish() (*Table, error) {
+	if writer.reviser != nil {
+		writer.addHeldEntries()
+	}
 	if writer.collector.EntryCount == 0 {
 		writer.recordError(errors.New("it has no entry"))
 	} else {
@@ -198,7 +221,7 @@ func (writer *Writer) Finish() (*Table, error) {
 	if writer.err != nil {
 		return nil, writer.err
 	}
-	return writer.store.OpenTable(writer.number)
+	return writer.store.OpenRevision(writer.number, writer.writtenBytes)
 }
 
 // storeIndex stores the levels of the index, from the lowest to the root.
@@ -228,9 +251,12 @@ func (writer *Writer) writeEnd() {
 	end := writer.storeIndex()
 	var samples []byte
 	for _, sample := range writer.collector.Samples {
-		samples = sample.appendRecord(samples)
+		samples = sample.appendRecord(samples, nil)
 	}
-	end.filters, end.samples = writer.storeBlock(writer.filterRecords), writer.storeBlock(samples)
+	end.filters, end.samples = writer.storeBlock(writer.filterRecords), writer.storeBlock(writer.sampler.appendRecords(samples))
+	if writer.reviser != nil {
+		writer.storeHoles(&end)
+	}
 	writer.pending = end.appendTo(writer.pending, writer.number, writer.id, &writer.collector.Properties)
 	for len(writer.pending) > 0 {
 		writer.writePending()

@@ -23,7 +23,7 @@
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](local-long-list.md) | fixed |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](overlap-read-latency.md) | fixed |
 | [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | open |
-| [Point deletes of a few large rows free no space](point-delete-reclamation.md) | open |
+| [Point deletes of a few large rows free no space](point-delete-reclamation.md) | fixed |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](python-isolated-endpoints.md) | open |
 | [During an upgrade from `128b67c`, `import` restores point-deleted rows](mixed-import-restores-deleted.md) | fixed |
@@ -41,7 +41,7 @@
 | [A bad sector under a read, a snapshot or a precondition stops the node](bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](clock-step-shortens-history.md) | outside the fault model |
-| [A purge among very compressible rows frees no space](compressible-rows-hide-garbage.md) | partly fixed |
+| [A purge among very compressible rows frees no space](compressible-rows-hide-garbage.md) | fixed |
 | [A split's child kept its corrupt parent from recovering](corrupt-child-blocks-recover.md) | fixed |
 | [Disks from when a cluster had one or two nodes served again after it had grown](former-sole-voter-serves.md) | fixed |
 | [Many forwarded reads of large rows exceed the memory limit](forwarded-read-memory.md) | partly fixed |

@@ -1,6 +1,6 @@
 # A purge among very compressible rows frees no space
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the fixes to tables and size estimates.
 
@@ -12,9 +12,7 @@ zeros took 94% of the samples.
 
 **Fix:** [That commit is undone](point-delete-reclamation.md), and a row has at most one sample again. The tester's case shrinks to 6 KiB after 34 s.
 
-**What is left:** The older error in the unit. Compressible rows that are no larger than the sample distance still take most samples, and the space then waits for a merge or erasure.
-No fix was attempted. It needs a second set of samples, spaced by stored bytes, because split keys follow raw bytes.
+Compressible rows that were no larger than the sample distance still took most samples. Tables now have [samples by stored bytes](../table-revisions.md#garbage-in-stored-bytes) too.
+Those of earlier formats keep the old estimate until they are rewritten.
 
-**Tests:** `TestPurgeAmongAFewLargeCompressibleRowsFreesItsSpace` in `internal/lsm`. `TestPurgeAmongManyCompressibleRowsFreesItsSpace` has the remainder as an expected failure.
-
-**Cost:** The bug that the commit had fixed is open again.
+**Tests:** `TestPurgeAmongAFewLargeCompressibleRowsFreesItsSpace` in `internal/lsm`. `TestPurgeAmongManyCompressibleRowsFreesItsSpace` has the second case.

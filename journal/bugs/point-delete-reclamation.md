@@ -1,6 +1,6 @@
 # Point deletes of a few large rows free no space
 
-State: open
+State: fixed
 
 **Found by:** a model tester of storage.
 
@@ -15,6 +15,6 @@ samples were shadowed. It also sampled a large row once for each distance. The t
 as fractions of the file, so large compressible rows then dominated the estimate. [Purges among them freed nothing](compressible-rows-hide-garbage.md), and overwriting them
 [kept a full disk full](futile-rewrites-keep-disk-full.md). This bug only delays free space until a merge or erasure, so the commit was undone.
 
-**What is left:** All of it. A second attempt needs samples that are spaced by stored bytes first.
+**Fix:** The same search, over [samples that are spaced by stored bytes](../table-revisions.md#garbage-in-stored-bytes).
 
-**Tests:** `TestPointDeletesOfLargeRowsFreeTheirSpace` and `TestRangeDeleteOfAFewVeryLargeRowsFreesTheirSpace` in `internal/lsm`, as expected failures.
+**Tests:** `TestPointDeletesAndOverwritesOfLargeRowsFreeTheirSpace` and `TestRangeDeleteOfAFewVeryLargeRowsFreesTheirSpace` in `internal/lsm`.

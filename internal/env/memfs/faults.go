@@ -135,7 +135,7 @@ func (system *FS) Clone() *FS {
 	copies := map[*inode]*inode{}
 	cloneInode := func(node *inode) *inode {
 		if copies[node] == nil {
-			copies[node] = &inode{slices.Clone(node.data), slices.Clone(node.durable), slices.Clone(node.unsynced)}
+			copies[node] = &inode{slices.Clone(node.data), slices.Clone(node.durable), slices.Clone(node.unsynced), maps.Clone(node.freedPages)}
 		}
 		return copies[node]
 	}

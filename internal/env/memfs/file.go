@@ -3,9 +3,12 @@ package memfs
 import (
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
+
+const pageBytes = 4096
 
 // inode holds the contents of one file.
 type inode struct {
@@ -13,6 +16,8 @@ type inode struct {
 	data     []byte
 	durable  []byte
 	unsynced []dataChange
+	// freedPages holds the indexes of the pages that lie within a hole, and take no capacity.
+	freedPages map[int64]bool
 }
 
 // dataChange writes data at offset, or sets the size to offset. It is immutable.
@@ -35,6 +40,9 @@ func (change dataChange) applyTo(contents []byte) []byte {
 
 func (node *inode) changeData(change dataChange) {
 	node.data = change.applyTo(node.data)
+	maps.DeleteFunc(node.freedPages, func(page int64, _ bool) bool {
+		return (page+1)*pageBytes > change.offset && (change.isTruncation || page*pageBytes < change.offset+int64(len(change.data)))
+	})
 	node.unsynced = append(node.unsynced, change)
 }
 
@@ -124,6 +132,22 @@ func (handle *file) WriteAt(buffer []byte, offset int64) (int, error) {
 
 func (handle *file) Truncate(size int64) error {
 	return handle.changeData(OperationTruncate, dataChange{offset: size, isTruncation: true})
+}
+
+// PunchHole has the faults and the durability of a write of zeros.
+func (handle *file) PunchHole(offset, length int64) error {
+	if err := handle.changeData(OperationWrite, dataChange{offset: offset, data: make([]byte, length)}); err != nil {
+		return err
+	}
+	handle.system.mutex.Lock()
+	defer handle.system.mutex.Unlock()
+	if handle.inode.freedPages == nil {
+		handle.inode.freedPages = map[int64]bool{}
+	}
+	for page := (offset + pageBytes - 1) / pageBytes; page < (offset+length)/pageBytes; page++ {
+		handle.inode.freedPages[page] = true
+	}
+	return nil
 }
 
 func (handle *file) changeData(operation Operation, change dataChange) error {

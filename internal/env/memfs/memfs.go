@@ -221,7 +221,7 @@ func (system *FS) GetDiskUsage(string) (env.DiskUsage, error) {
 func (system *FS) getUsedBytes() int64 {
 	var usedBytes int64
 	for _, node := range system.names {
-		usedBytes += int64(len(node.data))
+		usedBytes += int64(len(node.data) - pageBytes*len(node.freedPages))
 	}
 	return usedBytes
 }

@@ -117,12 +117,14 @@ func (handle file) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
+// discardStepBytes is the most that one system call discards.
+const discardStepBytes = 2 << 20
+
 // Truncate shrinks a file in steps, which take half of the time. Discarding many blocks at once occupies the disk, and so delays
 // the log's syncs, for tens of milliseconds.
 func (handle file) Truncate(size int64) error {
-	const stepBytes = 2 << 20
 	current, err := handle.GetSize()
-	for step := current / stepBytes * stepBytes; step > size && err == nil; step -= stepBytes {
+	for step := current / discardStepBytes * discardStepBytes; step > size && err == nil; step -= discardStepBytes {
 		startTime := time.Now()
 		err = handle.File.Truncate(step)
 		time.Sleep(time.Since(startTime))
@@ -145,4 +147,26 @@ func isLastReference(handle *os.File) bool {
 	}
 	_, err := unix.FcntlInt(handle.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
 	return err == nil
+}
+
+// PunchHole has the steps of Truncate. It writes zeros where the file system has no holes.
+func (handle file) PunchHole(offset, length int64) error {
+	for end := offset + length; offset < end; {
+		startTime, stepEnd := time.Now(), min((offset/discardStepBytes+1)*discardStepBytes, end)
+		err := unix.Fallocate(int(handle.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, stepEnd-offset)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if errors.Is(err, errors.ErrUnsupported) {
+			_, err = handle.WriteAt(make([]byte, stepEnd-offset), offset)
+		}
+		if err != nil {
+			return &fs.PathError{Op: "punch a hole in", Path: handle.Name(), Err: err}
+		}
+		offset = stepEnd
+		if offset < end {
+			time.Sleep(time.Since(startTime))
+		}
+	}
+	return nil
 }

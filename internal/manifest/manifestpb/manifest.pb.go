@@ -414,7 +414,9 @@ type Table struct {
 	// The GC threshold that the table was written with.
 	GcThreshold uint64 `protobuf:"fixed64,2,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
 	// The ID in the table's footer, or zero for a table of format version 1. Numbers are reused; IDs are not.
-	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The end of the table's footer, or zero for the end of the file. A revision that was not adopted may follow it.
+	Length        uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *Table) GetGcThreshold() uint64 {
 func (x *Table) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Table) GetLength() uint64 {
+	if x != nil {
+		return x.Length
 	}
 	return 0
 }
@@ -575,11 +584,12 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x11_delete_threshold\"=\n" +
 	"\x0fMetadataSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"R\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"j\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
 	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"~\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"~\n" +
 	"\x0eTombstoneBatch\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x1d\n" +
 	"\n" +

@@ -54,13 +54,16 @@ type compactionRequest struct {
 type compactionState struct {
 	// requests has the shards with needsCompaction.
 	requests                 []compactionRequest
-	runningCount             int
+	running                  []*lsm.Compaction
 	runningBytes, tableBytes int64
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
 	isSpaceNeeded bool
 	// reclamationDebtBytes is how far the rewrites of single tables are ahead of their budget.
 	reclamationDebtBytes int64
-	// backlogBytes is the input of the running and the waiting compactions.
+	// shadowSearches are the results of lsm.Tree.PlanShadowSearch that have not started.
+	shadowSearches     []func()
+	isSearchingShadows bool
+	// backlogBytes is the sum of getDueBytes over the running and the waiting compactions.
 	backlogBytes atomic.Int64
 	// stateBufferBytes is what tombstones and deduplication results have taken from the write buffers' budget.
 	stateBufferBytes atomic.Int64
@@ -99,6 +102,15 @@ func (scheduler *Scheduler) ComputeCompactionRate(backlogByteCount int64) float6
 	return max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
 }
 
+// getDueBytes returns the input of plan that is due within maxCompactionDelay. An erasure that is on schedule has a
+// third of a unit of slack, which is 50 minutes by default.
+func (scheduler *Scheduler) getDueBytes(plan *lsm.Compaction) int64 {
+	if !plan.IsErasure || scheduler.compactions.isUrgent.Load() {
+		return plan.InputBytes
+	}
+	return int64(float64(plan.InputBytes) * min(maxCompactionDelay.Seconds()/(scheduler.Erasure.GetSlack()/3).Seconds(), 1))
+}
+
 // updateUrgency decides whether the node has too much garbage, and whether compactions are urgent.
 func (scheduler *Scheduler) updateUrgency() {
 	state, totals := &scheduler.compactions, scheduler.sweep.totals
@@ -130,7 +142,10 @@ func (scheduler *Scheduler) startCompactions() {
 	}
 	var candidates []candidate
 	state, physicalTime := &scheduler.compactions, scheduler.Clock.GetPhysicalTime()
-	backlogBytes, options := state.runningBytes, scheduler.getSpaceOptions()
+	backlogBytes, options := int64(0), scheduler.getSpaceOptions()
+	for _, plan := range state.running {
+		backlogBytes += scheduler.getDueBytes(plan)
+	}
 	for _, request := range state.requests {
 		local, _ := scheduler.Replicas.FindRunningShard(request.id)
 		request.state.needsCompaction = local.ShardState == request.state // A replica that is opened later makes a request.
@@ -142,12 +157,12 @@ func (scheduler *Scheduler) startCompactions() {
 		plan := local.Replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})
-			backlogBytes += plan.InputBytes
+			backlogBytes += scheduler.getDueBytes(plan)
 		}
 	}
 	state.requests = slices.DeleteFunc(state.requests, func(request compactionRequest) bool { return !request.state.needsCompaction })
 	state.backlogBytes.Store(backlogBytes)
-	for len(candidates) > 0 && state.runningCount < scheduler.CompactionCount {
+	for len(candidates) > 0 && len(state.running) < scheduler.CompactionCount {
 		best := slices.MaxFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.plan.Priority, right.plan.Priority) })
 		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.plan == best.plan })
 		scheduler.runCompaction(best.local, best.plan)
@@ -158,10 +173,10 @@ func (scheduler *Scheduler) runCompaction(local Shard, compaction *lsm.Compactio
 	compacted, state := local.Replica, &scheduler.compactions
 	scheduler.Logger.Debug("compacting", "shard", local.ID, "input_bytes", compaction.InputBytes, "priority", compaction.Priority)
 	local.isCompacting = true
-	state.runningCount++
+	state.running = append(state.running, compaction)
 	state.runningBytes += compaction.InputBytes
 	env.RunTask(scheduler.Executor, scheduler.Loop, env.TaskBackground, compaction.Run, func(err error) {
-		state.runningCount--
+		state.running = slices.DeleteFunc(state.running, func(other *lsm.Compaction) bool { return other == compaction })
 		state.runningBytes -= compaction.InputBytes
 		switch {
 		case errors.Is(err, syscall.ENOSPC):

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/lsm"
 )
@@ -53,9 +54,32 @@ func (scheduler *Scheduler) reclaimSpace(local Shard) {
 		return
 	}
 	scheduler.RequestCompaction(local.ID, local.ShardState)
+	if search := local.Replica.GetMachine().GetTree().PlanShadowSearch(); search != nil {
+		scheduler.compactions.shadowSearches = append(scheduler.compactions.shadowSearches, search)
+		scheduler.startShadowSearches()
+	}
 	if scheduler.freesSpace(local, local.Replica.GetCheckpointState().GCThreshold, local.Replica.GetState().GCThreshold, isDiskFull) {
 		local.Replica.RequestCheckpoint()
 	}
+}
+
+// startShadowSearches runs the waiting searches in one task, so that they take at most one worker.
+func (scheduler *Scheduler) startShadowSearches() {
+	state := &scheduler.compactions
+	if state.isSearchingShadows || len(state.shadowSearches) == 0 {
+		return
+	}
+	searches := state.shadowSearches
+	state.shadowSearches, state.isSearchingShadows = nil, true
+	env.RunTask(scheduler.Executor, scheduler.Loop, env.TaskBackground, func() error {
+		for _, search := range searches {
+			search()
+		}
+		return nil
+	}, func(error) {
+		state.isSearchingShadows = false
+		scheduler.startShadowSearches()
+	})
 }
 
 // mustReleaseLog reports whether the log holds entries older than the history on a full disk. Their rows may be deleted.

@@ -122,6 +122,11 @@ func (file trackedFile) Truncate(size int64) error {
 	return file.File.Truncate(size)
 }
 
+func (file trackedFile) PunchHole(offset, length int64) error {
+	defer file.system.StartOperation().FinishOperation()
+	return file.File.PunchHole(offset, length)
+}
+
 func (file trackedFile) GetSize() (int64, error) {
 	defer file.system.StartOperation().FinishOperation()
 	return file.File.GetSize()

@@ -1,0 +1,157 @@
+package lsm
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+// An erasure revises large tables in their own files, and merges only the others. See journal/table-revisions.md.
+const (
+	defaultMinRevisedBytes = 256 << 10
+	// From maxRevisedGarbageFraction on, a merge writes at most nine bytes to free one, and leaves fewer tables and no holes.
+	maxRevisedGarbageFraction = 0.1
+	// The smallest inputs are merged while they are at most 1/mergedShareDivisor of the tree.
+	mergedShareDivisor = 64
+)
+
+// revisionState is the part of a tableFile that concerns the other revisions in the same file. fileSet.mutex guards it.
+type revisionState struct {
+	// previous is set until its blocks have left the file. Its watermark is then the file's.
+	previous *tableFile
+	// isRevising is set while a compaction writes the next revision.
+	isRevising bool
+}
+
+// isUnused reports whether nothing in memory refers to any revision in the file. The caller holds fileSet.mutex.
+func (file *tableFile) isUnused() bool {
+	return file.referenceCount == 0 && (file.previous == nil || file.previous.referenceCount == 0)
+}
+
+// selectRevisedTables returns the inputs of an erasure that are cheaper to revise than to merge.
+func (current *version) selectRevisedTables(inputs []liveTable) (revised []liveTable) {
+	var treeBytes, garbageBytes, mergedBytes int64
+	for _, live := range current.tables {
+		treeBytes, garbageBytes = treeBytes+live.file.FileBytes, garbageBytes+live.garbageBytes
+	}
+	if float64(garbageBytes) >= maxRevisedGarbageFraction*float64(treeBytes) {
+		return nil
+	}
+	compareSizes := func(left, right liveTable) int { return cmp.Compare(left.file.FileBytes, right.file.FileBytes) }
+	for _, live := range slices.SortedStableFunc(slices.Values(inputs), compareSizes) {
+		file := live.file
+		mergedBytes += file.FileBytes
+		isLarge := mergedBytes > treeBytes/mergedShareDivisor && file.FileBytes >= current.engine.options.MinRevisedBytes
+		isFragmented := float64(live.getFragmentedBytes()) >= maxRevisedGarbageFraction*float64(max(file.FileBytes, defaultMinRevisedBytes))
+		// Without its length in the manifest, a restart would look for the table's footer at the end of the file.
+		hasLength := slices.ContainsFunc(current.record.Tables, func(reference *manifestpb.Table) bool {
+			return table.Number(reference.Number) == file.number && reference.Length != 0
+		})
+		isOwn := current.span.ContainsSpan(file.Span) && current.engine.manifest.GetReferenceCount(file.number) == 1
+		if isLarge && !isFragmented && hasLength && isOwn && file.CanBeRevised() {
+			revised = append(revised, live)
+		}
+	}
+	return revised
+}
+
+// getFragmentedBytes returns the space of the pages that are partly holes.
+func (live liveTable) getFragmentedBytes() int64 { return live.file.FileBytes - live.file.StoredBytes }
+
+// beginRevision returns false unless source is the only revision in its file.
+func (set *fileSet) beginRevision(source *tableFile) bool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.files[source.number] != source || source.isRevising || source.previous != nil || set.untrimmed[source.number] || set.isFrozen {
+		return false
+	}
+	source.isRevising = true
+	return true
+}
+
+// endRevision follows beginRevision. revised is nil or the result, adopted or not.
+func (set *fileSet) endRevision(source, revised *tableFile) {
+	set.mutex.Lock()
+	source.isRevising, set.untrimmed[source.number] = false, true
+	isAdopted := set.files[source.number] == revised
+	set.mutex.Unlock()
+	if !isAdopted {
+		revised.releaseResources()
+	}
+}
+
+// adoptRevision follows the commit that has replaced the file's previous revision with revised.
+func (set *fileSet) adoptRevision(revised *tableFile) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	revised.previous, set.files[revised.number] = set.files[revised.number], revised
+	set.indexWatermark(revised)
+}
+
+// recoverRevisions finds the other revisions that a crash has left in a file that was just opened. span contains their keys.
+func (set *fileSet) recoverRevisions(file *tableFile, span keyspan.Span) error {
+	hasPrevious, hasLater, err := file.InspectFile()
+	if err != nil || !hasPrevious && !hasLater {
+		return err
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.untrimmed[file.number] = true
+	if hasPrevious {
+		file.previous = &tableFile{number: file.number, keys: span}
+		set.indexWatermark(file)
+	}
+	return nil
+}
+
+// listTrimmableFiles returns the files whose other revisions nothing reads or writes.
+func (set *fileSet) listTrimmableFiles() (trimmable []*tableFile) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(set.untrimmed)) {
+		file := set.files[number]
+		if !set.isFrozen && !file.isRevising && (file.previous == nil || file.previous.referenceCount == 0) {
+			trimmable = append(trimmable, file)
+		}
+	}
+	return trimmable
+}
+
+// trimFilesLocked removes the revisions that are no longer needed. The caller holds fileSet.removalMutex.
+func (engine *Engine) trimFilesLocked() error {
+	if engine.HasKeptFiles() { // A later manifest may name a later revision.
+		return nil
+	}
+	set := &engine.files
+	for _, file := range set.listTrimmableFiles() {
+		err := file.TrimFile()
+		if errors.Is(err, ErrCorruption) || errors.Is(err, table.ErrUnreadable) || errors.Is(err, syscall.ENOSPC) {
+			// The file holds back the watermark until a later attempt succeeds, or its replica is rebuilt.
+			engine.options.Logger.Debug("cannot trim a table", "table", file.number, "error", err)
+			continue
+		} else if err != nil {
+			return err
+		}
+		set.mutex.Lock()
+		previous := file.previous
+		file.previous = nil
+		delete(set.untrimmed, file.number)
+		set.indexWatermark(file)
+		set.mutex.Unlock()
+		previous.releaseResources()
+	}
+	return nil
+}
+
+// releaseResources accepts nil, and a file that is not open.
+func (file *tableFile) releaseResources() {
+	if file != nil && file.Table != nil {
+		file.ReleaseResources()
+	}
+}

@@ -1,0 +1,164 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+const (
+	// A write buffer that grows by more than maxSearchedGrowth entries between two plans is searched once it is a table.
+	maxSearchedGrowth = 1024
+	// maxShadowingVersionCount bounds the versions of one key that a search reads in one table.
+	maxShadowingVersionCount = 256
+)
+
+// sampleShadows holds, for each space sample of a table, the lowest known timestamp of a newer version of its key, or hlc.MaxTimestamp.
+type sampleShadows struct{ timestamps []atomic.Uint64 }
+
+func newSampleShadows(samples []table.SpaceSample) *sampleShadows {
+	shadows := &sampleShadows{make([]atomic.Uint64, len(samples))}
+	for index, sample := range samples {
+		shadows.timestamps[index].Store(uint64(sample.ShadowedFrom))
+	}
+	return shadows
+}
+
+func (live liveTable) getShadowedFrom(sampleIndex int) hlc.Timestamp {
+	return hlc.Timestamp(live.shadows.timestamps[sampleIndex].Load())
+}
+
+// observeVersion takes the timestamp of any version of the sample's key.
+func (live liveTable) observeVersion(sampleIndex int, timestamp hlc.Timestamp) {
+	sample := &live.file.SpaceSamples[sampleIndex]
+	if !sample.IsDelete && sample.Timestamp < timestamp && timestamp < live.getShadowedFrom(sampleIndex) {
+		live.shadows.timestamps[sampleIndex].Store(uint64(timestamp))
+	}
+}
+
+// estimateShadowedBytes returns the bytes beyond garbageBytes that a merge of live with all other tables would drop.
+func (current *version) estimateShadowedBytes(live liveTable) int64 {
+	var weight int64
+	for _, index := range live.visibleSamples {
+		sample := &live.file.SpaceSamples[index]
+		if live.getShadowedFrom(int(index)) <= current.gcThreshold || sample.IsDelete && sample.Timestamp <= current.deleteThreshold {
+			weight += int64(sample.Weight)
+		}
+	}
+	return live.file.StoredBytes * weight / live.file.SpaceWeight
+}
+
+// shadowSearch finds the samples of a tree's tables that point deletes and overwrites shadow. Whoever sets isPending owns the other fields.
+type shadowSearch struct {
+	isPending atomic.Bool
+	// searched identifies the tables that have been compared with each other.
+	searched []*sampleShadows
+	// These are the entries of the last write buffer at the last plan and the last search. A flush also changes the tables.
+	plannedCount, searchedCount int
+}
+
+// PlanShadowSearch returns a background task that finds which of the tree's space is taken by overwritten or point-deleted
+// rows, or nil if that is known. The task reads tables. Call this periodically.
+func (tree *Tree) PlanShadowSearch() func() {
+	view, search := tree.peekView(), &tree.shadowSearch
+	if view == nil || len(view.tables) == 0 || !search.isPending.CompareAndSwap(false, true) {
+		return nil
+	}
+	_, references := view.buffers[len(view.buffers)-1].listRecords()
+	includesBuffer := len(references)-search.plannedCount <= maxSearchedGrowth
+	search.plannedCount = len(references)
+	if !slices.ContainsFunc(view.tables, search.isNew) && (!includesBuffer || len(references) == search.searchedCount) {
+		search.isPending.Store(false)
+		return nil
+	}
+	return func() {
+		defer search.isPending.Store(false)
+		if current := tree.AcquireView(); current != nil {
+			defer current.Release()
+			search.searchTables(current)
+			if includesBuffer {
+				search.searchBuffer(current)
+			}
+		}
+	}
+}
+
+func (search *shadowSearch) isNew(live liveTable) bool {
+	return !slices.Contains(search.searched, live.shadows)
+}
+
+func (search *shadowSearch) searchTables(view *View) {
+	var searched []*sampleShadows
+	for _, older := range view.tables {
+		for _, newer := range view.tables {
+			if older.file == newer.file || !search.isNew(older) && !search.isNew(newer) {
+				continue
+			}
+			if err := older.lookUpSamples(newer.file.Table); err != nil { // The reads and the scrub report it.
+				view.engine.options.Logger.Debug("cannot look up the samples of a table", "table", older.file.number, "error", err)
+			}
+		}
+		searched = append(searched, older.shadows)
+	}
+	if !slices.Equal(searched, search.searched) {
+		search.searched, search.searchedCount = searched, 0
+	}
+}
+
+func (live liveTable) lookUpSamples(newer *table.Table) error {
+	filters := table.FilterReader{Table: newer}
+	var cursor table.Cursor
+	for index, sample := range live.file.SpaceSamples {
+		if sample.IsDelete || newer.MaxTimestamp <= sample.Timestamp || live.getShadowedFrom(index) <= newer.MinTimestamp {
+			continue
+		}
+		mayContain, err := filters.MayContainKey(sample.Key)
+		if mayContain {
+			cursor.Open(newer, keyspan.FromKey(sample.Key), table.ModeBulk)
+			for entry, count := cursor.Next(), 0; entry != nil && count < maxShadowingVersionCount; entry, count = cursor.Next(), count+1 {
+				live.observeVersion(index, entry.Timestamp)
+			}
+			err = cursor.GetError()
+			cursor.Close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// searchBuffer needs no index of the buffer, which a follower lacks.
+func (search *shadowSearch) searchBuffer(view *View) {
+	chunks, references := view.buffers[len(view.buffers)-1].listRecords()
+	if search.searchedCount > len(references) {
+		search.searchedCount = 0
+	}
+	isSampled := map[uint64]bool{}
+	for _, live := range view.tables {
+		for _, sample := range live.file.SpaceSamples {
+			isSampled[xxhash.Sum64(sample.Key)] = true
+		}
+	}
+	compareKey := func(sample table.SpaceSample, key []byte) int { return bytes.Compare(sample.Key, key) }
+	for _, reference := range references[search.searchedCount:] {
+		key, _, timestamp := table.GetRecordVersion(chunks.getRecord(reference))
+		if !isSampled[xxhash.Sum64(key)] {
+			continue
+		}
+		for _, live := range view.tables {
+			samples := live.file.SpaceSamples
+			index, _ := slices.BinarySearchFunc(samples, key, compareKey)
+			for ; index < len(samples) && bytes.Equal(samples[index].Key, key); index++ {
+				live.observeVersion(index, timestamp)
+			}
+		}
+	}
+	search.searchedCount = len(references)
+}

@@ -1,0 +1,191 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A revision replaces a table within its own file. It refers to the data blocks that it keeps, and appends the others, with a new
+// index and footer. Once nothing reads the previous revision, the rest of that becomes holes. See journal/table-revisions.md.
+const (
+	// pageBytes is the unit in which file systems free a hole.
+	pageBytes = 4 << 10
+	// maxLengthRatio bounds the length of a file over its stored bytes, for the file systems and tools that ignore holes.
+	maxLengthRatio = 3
+	// holeBytes is the encoding of a hole: its offset, its length, and 1 if it is new.
+	holeBytes = 17
+)
+
+// hole is a maximal extent of the earlier revisions that a revision does not use. It is new unless the previous revision had it.
+type hole struct {
+	blockHandle
+	isNew bool
+}
+
+// IsRevision reports whether the file has held an earlier revision.
+func (table *Table) IsRevision() bool { return table.previousLength != 0 }
+
+// CanBeRevised is false in format version 1, and once the file is mostly holes.
+func (table *Table) CanBeRevised() bool {
+	return table.ID != 0 && table.Length < maxLengthRatio*table.StoredBytes
+}
+
+// reviser is the state of a Writer that writes a revision.
+type reviser struct {
+	source *Table
+	kept   []blockHandle
+	// held has heldCount unchanged records of the source's block heldHandle.
+	held       []byte
+	heldCount  int
+	heldHandle blockHandle
+	// unpacedBytes is the length of the kept blocks since the last call of AfterWrite.
+	unpacedBytes int64
+}
+
+// ReviseTable starts the next revision of source, whose file must end at source.Length. The caller ends it with Finish or
+// Abort. If it does not adopt the result, it calls source.TrimFile.
+func (store *Store) ReviseTable(source *Table, compression Compression) (*Writer, error) {
+	file, err := store.files.fs.Open(store.files.getPath(source.Number))
+	if err != nil {
+		return nil, store.files.makeOpenError(source.Number, err)
+	}
+	writer := store.newWriter(source.Number, source.ID, file, compression)
+	writer.writtenBytes, writer.reviser = source.Length, &reviser{source: source}
+	return writer, nil
+}
+
+// AddFromSource is Add for a revision. entry is the last entry of cursor, which reads the source in ModeBulk, or replaces that.
+// A block whose entries are all added unchanged is not written again.
+func (writer *Writer) AddFromSource(cursor *Cursor, entry *Entry) error {
+	reviser := writer.reviser
+	if cursor.bulkHandle != reviser.heldHandle || entry != &cursor.entry {
+		writer.addHeldEntries()
+	}
+	if entry != &cursor.entry {
+		return writer.Add(entry)
+	}
+	reviser.held, reviser.heldCount, reviser.heldHandle = entry.AppendRecord(reviser.held), reviser.heldCount+1, cursor.bulkHandle
+	// A small block joins the remainder of its predecessor.
+	if reviser.heldCount == cursor.leaf.getCount() && (len(writer.records) == 0 || len(writer.records)+len(reviser.held) > blockBytes) {
+		writer.keepHeldBlock()
+	}
+	return writer.err
+}
+
+func (writer *Writer) addHeldEntries() {
+	reviser := writer.reviser
+	for entry := range listRecords(reviser.held) {
+		_ = writer.Add(entry) // writer.err keeps the error.
+	}
+	reviser.held, reviser.heldCount = reviser.held[:0], 0
+}
+
+func (writer *Writer) keepHeldBlock() {
+	reviser := writer.reviser
+	writer.addStoredBlock(reviser.held, func() blockHandle { return reviser.heldHandle })
+	reviser.kept, reviser.held, reviser.heldCount = append(reviser.kept, reviser.heldHandle), reviser.held[:0], 0
+	// Reading a block is paced as writing half of it.
+	reviser.unpacedBytes += reviser.heldHandle.length
+	if reviser.unpacedBytes >= 2*writeBufferBytes && writer.AfterWrite != nil {
+		writer.AfterWrite(int(reviser.unpacedBytes / 2))
+		reviser.unpacedBytes = 0
+	}
+}
+
+// storeHoles completes the footer of a revision.
+func (writer *Writer) storeHoles(end *footer) {
+	source, kept := writer.reviser.source, writer.reviser.kept
+	previousHoles, err := source.readHoles()
+	writer.err = cmp.Or(writer.err, err)
+	slices.SortFunc(kept, func(left, right blockHandle) int { return cmp.Compare(left.offset, right.offset) })
+	var encoded []byte
+	var offset int64
+	for _, next := range append(kept, blockHandle{offset: source.Length}) {
+		if unused := (blockHandle{offset, next.offset - offset}); unused.length > 0 {
+			for len(previousHoles) > 0 && previousHoles[0].offset < offset {
+				previousHoles = previousHoles[1:]
+			}
+			encoded = hole{unused, len(previousHoles) == 0 || previousHoles[0].blockHandle != unused}.appendTo(encoded)
+			end.unusedBytes += unused.length
+			end.freedBytes += max(unused.getEnd()/pageBytes-(offset+pageBytes-1)/pageBytes, 0) * pageBytes
+		}
+		offset = next.getEnd()
+	}
+	end.previousLength, end.holes = source.Length, writer.storeBlock((&Entry{Value: encoded}).AppendRecord(nil))
+}
+
+func (unused hole) appendTo(destination []byte) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(unused.offset))
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(unused.length))
+	if unused.isNew {
+		return append(destination, 1)
+	}
+	return append(destination, 0)
+}
+
+// readHoles returns the holes in the order of the file. The last one ends with the previous revision's footer.
+func (table *Table) readHoles() (holes []hole, _ error) {
+	if !table.IsRevision() {
+		return nil, nil
+	}
+	list, err := (&blockReader{}).readBlock(table, table.holes, false, readOnce)
+	if err != nil {
+		return nil, err
+	}
+	for encoded := list.getValue(0); len(encoded) >= holeBytes; encoded = encoded[holeBytes:] {
+		extent := blockHandle{int64(binary.LittleEndian.Uint64(encoded)), int64(binary.LittleEndian.Uint64(encoded[8:]))}
+		holes = append(holes, hole{extent, encoded[holeBytes-1] != 0})
+	}
+	if len(holes) == 0 || holes[len(holes)-1].getEnd() != table.previousLength {
+		return nil, makeCorruptionError(table.Number, "its %d holes do not end at offset %d", len(holes), table.previousLength)
+	}
+	return holes, nil
+}
+
+// InspectFile reports whether the file still has data of the previous revision, and of a later one that was not adopted.
+func (table *Table) InspectFile() (hasPrevious, hasLater bool, _ error) {
+	size, err := table.store.files.getSize(table.Number)
+	var trailer, zeros [footerTrailerBytes]byte
+	if err == nil && table.IsRevision() {
+		err = table.store.files.readAt(table.Number, trailer[:], table.previousLength-footerTrailerBytes, ReadBlocking)
+	}
+	return !bytes.Equal(trailer[:], zeros[:]), size > table.Length, err
+}
+
+// TrimFile durably removes all other revisions from the file. Nothing may read or write those.
+func (table *Table) TrimFile() error {
+	holes, err := table.readHoles()
+	if err != nil {
+		return err
+	}
+	// The path may name another file by now, whose blocks have other offsets.
+	if err := table.VerifyPath(); err != nil {
+		return err
+	}
+	file, err := table.store.files.fs.Open(table.store.files.getPath(table.Number))
+	if err != nil {
+		return table.store.files.makeOpenError(table.Number, err)
+	}
+	// The end of the previous footer goes last, so that InspectFile can tell whether the rest is gone.
+	err = file.Truncate(table.Length)
+	for _, unused := range holes {
+		if unused.isNew && err == nil {
+			err = file.PunchHole(unused.offset, min(unused.getEnd(), table.previousLength-footerTrailerBytes)-unused.offset)
+		}
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err == nil && len(holes) > 0 {
+		err = file.PunchHole(table.previousLength-footerTrailerBytes, footerTrailerBytes)
+	}
+	err = errors.Join(err, file.Close())
+	if err != nil {
+		return fmt.Errorf("trim table %d: %w", table.Number, err)
+	}
+	return nil
+}
