@@ -25,6 +25,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
 - [Searching and expiring many receipts](receipt-search.md)
+- [Receipts in system shards that split](system-shards.md)
+- [Erasure while a node is down](absent-nodes.md)
 - [Deduplication results and tombstones in memory](sealed-results.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Erasing by replacing blocks](table-revisions.md)

@@ -35,7 +35,7 @@ machine directly, without a network, and the tables were just written, so the ke
 | Tables, MiB | 473 | 468 | 2,324 |
 
 A later page still reads the span's rows that are newer than it. A search that reaches the receipts of 0.1.0 costs what it did.
-All receipts are still in the directory shard.
+The receipts have since moved to [system shards](system-shards.md).
 
 ## Holds
 

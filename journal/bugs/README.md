@@ -37,7 +37,7 @@
 | [A node cannot start on a disk without a free byte](start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | open |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](three-founders-serve.md) | fixed |
-| [A dead node that never held a replica delays every receipt](unrelated-failure-delays-erasure.md) | open |
+| [A dead node that never held a replica delays every receipt](unrelated-failure-delays-erasure.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](clock-step-shortens-history.md) | outside the fault model |

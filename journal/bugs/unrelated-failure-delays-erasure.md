@@ -1,6 +1,6 @@
 # A dead node that never held a replica delays every receipt
 
-State: open
+State: partly fixed
 
 **Found by:** an earlier review, whose fix was partial.
 
@@ -12,11 +12,9 @@ State: open
 loses its links to the directory, accepts the snapshot and dies, and the leader cancels the move before it reports. A node admits a learner by its own copy of the records, so nothing prevents that.
 The directory has the same records and reports of nodes in both runs, and in the second the spare's disk holds the row. `erased` would be false there.
 
-**What is left:** A fix needs a new protocol, which was not attempted. A node would accept rows of a span only after the directory has durably granted that span, and return the
-grant once its files are clean. A recovery of the directory can give up a grant, so it would have to grant everything to every silent node. The faults of
-the same review that were reported as mostly fixed were not repeated here.
+**Fix:** Each shard records which nodes have received its rows, and [rounds end without a silent node](../absent-nodes.md).
 
-Receipts likewise wait while a shard without a quorum has an unresolved write or an uncommitted value. Such a write can hold values of other shards, and the watermarks do not say of which.
+**What is left:** Receipts wait while a shard without a quorum has an unresolved write or an uncommitted value. Such a write can hold values of other shards, and the watermarks do not say of which.
 The rows of healthy shards [leave the disks in time](prepared-write-delays-erasure.md) in both cases.
 
 **Tests:** `TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure` and, for the unresolved write, the last check of `TestPreparedWriteWithoutItsHomeShardKeepsNoPurgedRow` in `internal/simulation`.
