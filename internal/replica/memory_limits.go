@@ -1,48 +1,67 @@
 package replica
 
 import (
+	"fmt"
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const (
-	// maxExemptSpanCount is the number of range deletes that a write may always have, so that deletion stays possible.
-	maxExemptSpanCount = 16
+	// A purge of up to maxSmallSpanCount range deletes is small. Those have reserves of their own, so that deletion stays possible.
+	maxSmallSpanCount = 16
 	// tombstoneOverheadBytes estimates the memory of a tombstone without its bounds.
 	tombstoneOverheadBytes = 200
+	// An ordinary purge, of up to maxOrdinaryPurgeBytes, has ordinaryReserveFactor times the reserve of the others.
+	maxOrdinaryPurgeBytes = 1 << 10
+	ordinaryReserveFactor = 4
+	// shortRequestLifetime replaces shard.RequestLifetime for the results of a shard that exceeds MemoryLimits.ResultBytes.
+	// It is the default timeout of the clients' calls.
+	shortRequestLifetime = 30 * time.Second
 )
 
 // MemoryLimits bound the input that a leader logs and that no replica can evict. Zero means no limit.
 type MemoryLimits struct {
 	// CrossShardOperationCount bounds one cross-shard write, which the replicas hold decoded until it finishes.
 	CrossShardOperationCount int
-	// TombstoneBytes is the memory of the shard's tombstones from which large purges are refused.
+	// TombstoneBytes is the memory of the shard's tombstones from which only the users' reserves remain.
 	TombstoneBytes int64
-	// UserTombstoneBytes is what each user's large purges, up to each size class, may take regardless of TombstoneBytes, so that no user blocks another.
+	// UserTombstoneBytes is what each user's purges, up to each size class, may take regardless of TombstoneBytes, so that no user blocks another.
 	UserTombstoneBytes int64
+	// MaxTombstoneBytes ends the reserves, of which each user and each new leader has its own.
+	MaxTombstoneBytes int64
+	// SealBytes is the memory of the shard's seals from which it accepts no further one.
+	SealBytes int64
+	// ResultBytes is the memory of the shard's stored results from which they are evicted early.
+	ResultBytes int64
 }
 
 // SetMemoryLimits replaces the replica's limits.
 func (replica *Replica) SetMemoryLimits(limits MemoryLimits) { replica.memoryLimits = limits }
 
-// EstimateLargePurgeBytes returns the memory of the tombstones of those spans that overlap region, or zero if they are exempt from the limit.
-func EstimateLargePurgeBytes(spans []*pb.Span, region keyspan.Span) (byteCount int64) {
-	spanCount := 0
+// EstimateLargePurgeBytes returns the memory of the tombstones of those spans that overlap region, or zero if they are few.
+func EstimateLargePurgeBytes(spans []*pb.Span, region keyspan.Span) int64 {
+	if byteCount, spanCount := estimatePurgeBytes(spans, region); spanCount > maxSmallSpanCount {
+		return byteCount
+	}
+	return 0
+}
+
+func estimatePurgeBytes(spans []*pb.Span, region keyspan.Span) (byteCount int64, spanCount int) {
 	for _, span := range spans {
 		if span.GetKeySpan().Overlaps(region) {
 			spanCount++
 			byteCount += int64(tombstoneOverheadBytes + len(span.Start) + len(span.End))
 		}
 	}
-	if spanCount <= maxExemptSpanCount {
-		return 0
-	}
-	return byteCount
+	return byteCount, spanCount
 }
 
-// checkMemoryLimits refuses a write, or a part of one, that exceeds the limits, and otherwise charges it to its user. The error is not
-// OVERLOADED: tombstones stay for hours, and the retries of a part would block the reads of the other parts.
+// checkMemoryLimits refuses a write, or a part of one, that exceeds the limits, and otherwise charges it to its user.
 func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
 	spanCount := len(request.GetRangeDeletes())
 	operationCount := len(request.GetMutations()) + spanCount
@@ -51,34 +70,83 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 			"the write crosses shards and has %d operations, above the limit of %d that --memory sets on node %d; write smaller batches",
 			operationCount, limit, replica.host.Node)
 	}
-	if spanCount <= maxExemptSpanCount {
+	if shardpb.AddsSeals(request) {
+		if failure := replica.checkSealMemory(); failure != nil {
+			return failure
+		}
+	}
+	if spanCount == 0 {
 		return nil
 	}
-	byteCount, failure := replica.CheckTombstoneMemory(request)
-	if byteCount > 0 && failure == nil {
-		replica.largePurges.addPurge(shardpb.ConvertRequestID(request.Id), request.Purge.GetPrincipal(), byteCount, replica.host.Clock.GetPhysicalTime())
+	charges, byteCount, failure := replica.admitTombstones(request)
+	if byteCount > 0 {
+		charges.addPurge(shardpb.ConvertRequestID(request.Id), request.Purge.GetPrincipal(), byteCount, replica.host.Clock.GetPhysicalTime())
 	}
 	return failure
 }
 
-// CheckTombstoneMemory returns what the range deletes of request would newly charge to its user, or why the leader refuses them.
-func (replica *Replica) CheckTombstoneMemory(request *pb.WriteRequest) (byteCount int64, _ *pb.Error) {
-	limits, tree := replica.memoryLimits, replica.machine.GetTree()
-	byteCount = EstimateLargePurgeBytes(request.RangeDeletes, replica.state.Descriptor.GetKeySpan())
-	if limits.TombstoneBytes == 0 || byteCount == 0 {
-		return 0, nil
+func (replica *Replica) checkSealMemory() *pb.Error {
+	if usedBytes, limit := replica.state.Seals.GetMemoryBytes(), replica.memoryLimits.SealBytes; limit > 0 && usedBytes >= limit {
+		return pb.NewInvalidError("the seals of shard %d take %d bytes of the %d that --memory leaves them on node %d; "+
+			"remove some, or raise --memory", replica.shardID, usedBytes, limit, replica.host.Node)
 	}
-	replica.largePurges.expirePurges(tree.GetTombstonesDroppedThrough())
-	userBytes := replica.largePurges.sumUserBytes(request.Purge.GetPrincipal(), byteCount)
-	if request.Id != nil && replica.largePurges.chargedIDs[shardpb.ConvertRequestID(request.Id)] {
+	return nil
+}
+
+// CheckTombstoneMemory returns why the leader would refuse the range deletes of request.
+func (replica *Replica) CheckTombstoneMemory(request *pb.WriteRequest) *pb.Error {
+	_, _, failure := replica.admitTombstones(request)
+	return failure
+}
+
+// admitTombstones returns the bytes that the range deletes of request add to charges, or why the leader refuses them.
+func (replica *Replica) admitTombstones(request *pb.WriteRequest) (charges *purgeCharges, byteCount int64, _ *pb.Error) {
+	limits, tree := replica.memoryLimits, replica.machine.GetTree()
+	byteCount, spanCount := estimatePurgeBytes(request.RangeDeletes, replica.state.Descriptor.GetKeySpan())
+	usedBytes, _ := tree.EstimateTombstoneBytes()
+	isLarge, isAboveLimit := spanCount > maxSmallSpanCount, usedBytes >= limits.TombstoneBytes
+	if limits.TombstoneBytes == 0 || spanCount == 0 || !isLarge && !isAboveLimit {
+		return nil, 0, nil
+	}
+	charges, reserveBytes := &replica.purgeAccounts.large, limits.UserTombstoneBytes
+	if byteCount <= maxOrdinaryPurgeBytes {
+		charges, reserveBytes = &replica.purgeAccounts.ordinary, ordinaryReserveFactor*max(reserveBytes, maxOrdinaryPurgeBytes)
+		limits.MaxTombstoneBytes += limits.MaxTombstoneBytes / 8 // These purges stop last.
+	} else if !isLarge {
+		charges = &replica.purgeAccounts.small
+	}
+	charges.expirePurges(tree.GetTombstonesDroppedThrough())
+	userBytes := charges.sumUserBytes(request.Purge.GetPrincipal(), byteCount)
+	if request.Id != nil && charges.chargedIDs[shardpb.ConvertRequestID(request.Id)] {
 		userBytes, byteCount = userBytes-byteCount, 0 // An earlier attempt is charged.
 	}
-	if usedBytes, _ := tree.EstimateTombstoneBytes(); usedBytes >= limits.TombstoneBytes && userBytes > limits.UserTombstoneBytes {
-		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"the write has %d range deletes, above the limit of %d that applies while the range tombstones of shard %d "+
-				"take %d bytes of the %d that --memory leaves them on node %d, and this user's large purges %d bytes of them; "+
-				"merge the spans, or send fewer in each write",
-			len(request.RangeDeletes), maxExemptSpanCount, replica.shardID, usedBytes, limits.TombstoneBytes, replica.host.Node, userBytes)
+	hasReserves := limits.MaxTombstoneBytes == 0 || usedBytes < limits.MaxTombstoneBytes
+	if !isAboveLimit || hasReserves && userBytes <= reserveBytes {
+		return charges, byteCount, nil
 	}
-	return byteCount, nil
+	usage := fmt.Sprintf("the range tombstones of shard %d take %d bytes of the %d that --memory leaves them on node %d",
+		replica.shardID, usedBytes, limits.TombstoneBytes, replica.host.Node)
+	if !isLarge || !hasReserves {
+		return nil, 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"%s, and this user has no reserve left for purges of this size; retry after --history, or raise --memory", usage)
+	}
+	// A smaller purge would pass, and the retries of a part would block the reads of the other parts.
+	return nil, 0, pb.NewInvalidError("the write has %d range deletes, above the limit of %d that applies while %s, "+
+		"and this user's large purges %d bytes of them; merge the spans, or send fewer in each write",
+		len(request.RangeDeletes), maxSmallSpanCount, usage, userBytes)
+}
+
+// ExceedsResultMemory reports whether the next AdvanceGC of this leader evicts results early.
+func (replica *Replica) ExceedsResultMemory() bool {
+	limit := replica.memoryLimits.ResultBytes
+	return limit > 0 && replica.machine.GetResultStats().MemoryBytes > limit
+}
+
+// getEvictionBound returns the ID timestamp below which the leader evicts results. A retry of such a write gets REQUEST_EXPIRED.
+func (replica *Replica) getEvictionBound() hlc.Timestamp {
+	oldest, _ := replica.getRequestWindow()
+	if replica.ExceedsResultMemory() {
+		return oldest.Add(shard.RequestLifetime - shortRequestLifetime)
+	}
+	return oldest
 }

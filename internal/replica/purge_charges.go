@@ -12,10 +12,13 @@ import (
 // those of a higher class, because the tenants of one user cannot be distinguished otherwise.
 var sizeClassLimits = [...]int64{8 << 10, 32 << 10, 128 << 10}
 
-// purgeCharges accounts for the writes of over maxExemptSpanCount spans that the replica has admitted as the leader. It is only in memory.
+// purgeAccounts keeps each kind of purge from using the reserves of another. Only large ones are charged below the shard's limit.
+type purgeAccounts struct{ ordinary, small, large purgeCharges }
+
+// purgeCharges accounts for purges that the replica has admitted as the leader. It is only in memory.
 type purgeCharges struct {
 	// purges is in the order of admission.
-	purges       []largePurge
+	purges       []chargedPurge
 	chargedIDs   map[tombstone.RequestID]bool
 	accountBytes map[purgeAccount]int64
 }
@@ -25,7 +28,7 @@ type purgeAccount struct {
 	sizeClass int
 }
 
-type largePurge struct {
+type chargedPurge struct {
 	id        tombstone.RequestID
 	account   purgeAccount
 	byteCount int64
@@ -42,7 +45,7 @@ func (charges *purgeCharges) addPurge(id tombstone.RequestID, user string, byteC
 		*charges = purgeCharges{chargedIDs: map[tombstone.RequestID]bool{}, accountBytes: map[purgeAccount]int64{}}
 	}
 	account := purgeAccount{user: strings.Clone(user), sizeClass: findSizeClass(byteCount)}
-	charges.purges = append(charges.purges, largePurge{id: id, account: account, byteCount: byteCount, timestamp: timestamp})
+	charges.purges = append(charges.purges, chargedPurge{id: id, account: account, byteCount: byteCount, timestamp: timestamp})
 	charges.chargedIDs[id] = true
 	charges.accountBytes[account] += byteCount
 }

@@ -30,6 +30,8 @@ type Budgets struct {
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
 	TombstoneBytes int64
+	// From MaxTombstoneBytes it refuses all purges, from SealBytes new seals, and from ResultBytes it evicts the results of writes early.
+	MaxTombstoneBytes, SealBytes, ResultBytes int64
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64
 	SegmentBytes int64
@@ -72,5 +74,8 @@ func DivideMemory(memoryBytes int64) Budgets {
 
 		CrossShardOperationCount: int(memoryBytes / crossShardOperationBytes),
 		TombstoneBytes:           memoryBytes / 4,
+		MaxTombstoneBytes:        memoryBytes / 2,
+		SealBytes:                memoryBytes / 16,
+		ResultBytes:              memoryBytes / 8,
 	}
 }

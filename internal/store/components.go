@@ -44,6 +44,7 @@ func newStore(options Options) *Store {
 	store.Scheduler = &scheduler.Scheduler{Options: scheduler.Options{
 		Budgets: scheduler.Budgets{
 			WriteBufferBytes: budgets.WriteBufferBytes, BlockCacheBytes: budgets.BlockCacheBytes, TombstoneBytes: budgets.TombstoneBytes,
+			MaxTombstoneBytes: budgets.MaxTombstoneBytes, SealBytes: budgets.SealBytes, ResultBytes: budgets.ResultBytes,
 			LogBytes: budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
 		},
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,

@@ -36,7 +36,7 @@ func (store *Store) CheckProposal(id identity.ShardID, guard Guard) *pb.Error {
 func (store *Store) CheckTombstoneMemory(id identity.ShardID, write *pb.WriteRequest) *pb.Error {
 	target, failure := store.findReplica(id)
 	if failure == nil {
-		_, failure = target.CheckTombstoneMemory(write)
+		failure = target.CheckTombstoneMemory(write)
 	}
 	return failure
 }

@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -34,25 +33,6 @@ func TestResultsExpireAfterTheHistoryIsRaised(t *testing.T) {
 	}
 	require.True(t, isEvicted(10*time.Second))
 	assert.True(t, isEvicted(time.Hour))
-}
-
-func TestTombstonesOfSmallPurgesStayWithinTheNodesMemory(t *testing.T) {
-	const memoryBytes, purgeCount, spansPerPurge, boundBytes = 2 << 20, 60, 16, 2 << 10
-	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
-	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
-	for purgeIndex := range purgeCount {
-		request := cluster.makePut("a", "")
-		request.Write.Mutations, request.Write.Cutoff = nil, cutoff
-		for spanIndex := range spansPerPurge {
-			key := fmt.Appendf(nil, "tenant/%d/%d/%s", purgeIndex, spanIndex, makeIncompressibleValue(boundBytes))
-			request.Write.RangeDeletes = append(request.Write.RangeDeletes, pb.NewSpan(keyspan.FromKey(key)))
-		}
-		if failure := cluster.sendRequest(leader, request, 5*time.Second).Error; failure != nil {
-			require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
-		}
-		cluster.world.RunFor(200 * time.Millisecond)
-	}
-	assert.Less(knownbug.ExpectFailure(t, "known-tombstone-memory"), leader.store.GetStats().TombstoneBytes, int64(memoryBytes))
 }
 
 func TestReplicaMovesOffFullDisks(t *testing.T) {

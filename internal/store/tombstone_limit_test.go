@@ -37,7 +37,7 @@ func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
 	require.Less(t, leader.store.GetStats().TombstoneBytes, int64(memoryBytes))
 	require.NotNil(t, failure, "the last purge exceeds the budget")
 	require.Nil(t, sendPurge(first), "a retry gets the stored result")
-	require.Nil(t, sendPurge(makePurge(16)), "a small purge is exempt")
+	require.Nil(t, sendPurge(makePurge(16)), "a small purge has its own reserve")
 
 	cluster.world.RunFor(time.Minute) // The tombstones are dropped by the erasure deadline.
 	cutoff = cluster.put("a", "value")
@@ -45,7 +45,7 @@ func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
 }
 
 func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) {
-	const memoryBytes, neighborPurgeCount, boundBytes = 2 << 20, 20, 2 << 10
+	const memoryBytes, neighborPurgeCount, boundBytes = 13 << 20, 60, 2 << 10
 	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
 	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
 	sendPurge := func(tenant string, spanCount, suffixBytes int) *pb.Error {
@@ -61,11 +61,12 @@ func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) 
 	}
 	require.Nil(t, sendPurge("beta", 17, 0))
 	for range neighborPurgeCount {
-		require.Nil(t, sendPurge("acme", 16, boundBytes))
+		_ = sendPurge("acme", 16, boundBytes)
 	}
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, sendPurge("acme", 16, boundBytes).GetCode())
 	require.Nil(t, sendPurge("beta", 17, 0))
-	require.Nil(t, sendPurge("beta", 16, 0), "a small purge is exempt")
-	require.Nil(t, sendPurge("beta", 2000, 0), "small purges are charged to no user")
+	require.Nil(t, sendPurge("beta", 16, 0), "a small purge has its own reserve")
+	require.Nil(t, sendPurge("beta", 2000, 0), "small purges have their own accounts")
 	require.ErrorContains(t, sendPurge("acme", 50, boundBytes), "50 range deletes, above the limit of 16", "both tenants are one user")
 	require.Nil(t, sendPurge("beta", 500, 0), "short bounds are exempt")
 }
@@ -95,7 +96,7 @@ func TestPurgesOfShortSpansStayWithinTheNodesMemory(t *testing.T) {
 		require.ErrorContains(t, failure, "above the limit of 16", "%d spans", spanCount)
 	}
 	require.Less(t, leader.store.GetStats().TombstoneBytes, int64(memoryBytes/2))
-	require.Nil(t, sendPurge(16), "a small purge is exempt")
+	require.Nil(t, sendPurge(16), "a small purge has its own reserve")
 
 	cluster.world.RunFor(time.Minute) // The tombstones are dropped by the erasure deadline.
 	cutoff = cluster.put("a", "value")

@@ -18,12 +18,16 @@ type Seal struct {
 	names     nameList
 }
 
+// indexBytesPerSeal is a seal's offset and its entry in a keyIndex.
+const indexBytesPerSeal = 12
+
 // Set is an immutable list of disjoint seals in key order. A changed set shares its unchanged blocks. Nil is the empty set.
 type Set struct {
 	blocks []*block
 	// starts indexes the first key of each block.
-	starts    keyIndex
-	sealCount int
+	starts      keyIndex
+	sealCount   int
+	memoryBytes int64
 }
 
 func newSet(blocks []*block) *Set {
@@ -34,6 +38,7 @@ func newSet(blocks []*block) *Set {
 	set.starts = newKeyIndex(len(blocks), set.getBlockStart)
 	for _, next := range blocks {
 		set.sealCount += len(next.offsets)
+		set.memoryBytes += int64(len(next.data) + indexBytesPerSeal*len(next.offsets))
 	}
 	return set
 }
@@ -45,6 +50,14 @@ func (set *Set) getBlocks() []*block {
 		return nil
 	}
 	return set.blocks
+}
+
+// GetMemoryBytes estimates the memory of the seals.
+func (set *Set) GetMemoryBytes() int64 {
+	if set == nil {
+		return 0
+	}
+	return set.memoryBytes
 }
 
 // GetCount returns the number of seals.

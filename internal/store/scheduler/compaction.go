@@ -153,7 +153,7 @@ func (scheduler *Scheduler) startCompactions() {
 			continue
 		}
 		options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
-		options.EraseThrough = scheduler.Erasure.getShardTarget(local.ID, options.ReadThreshold, physicalTime)
+		options.EraseThrough = scheduler.getErasureTarget(local, options.ReadThreshold, physicalTime)
 		plan := local.Replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})

@@ -58,7 +58,7 @@ func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.T
 // advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
 func (scheduler *Scheduler) advanceErasure(local Shard, physicalTime hlc.Timestamp) {
 	published, applied := local.Replica.GetCheckpointState(), local.Replica.GetState()
-	target := scheduler.Erasure.getShardTarget(local.ID, applied.GetReadThreshold(), physicalTime)
+	target := scheduler.getErasureTarget(local, applied.GetReadThreshold(), physicalTime)
 	switch {
 	case local.Replica.GetMachine().GetTree().GetErasedThrough() >= target:
 	case published.GCThreshold < min(applied.GCThreshold, target), published.GetReadThreshold() < min(applied.GetReadThreshold(), target):
@@ -83,6 +83,7 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	if scheduler.proposeGCPolicy(local); state.GCPolicy == nil {
 		return
 	}
+	scheduler.evictResults(local, now)
 	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
 	interval, threshold := scheduler.Erasure.GetGCInterval(), scheduler.limitGCTime(local, physicalTime).Add(-state.GCPolicy.GetHistory())
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.Span))

@@ -39,7 +39,7 @@ type Shard struct {
 // ShardState is the scheduler's state of one shard. It outlives a replica that a snapshot replaces.
 type ShardState struct {
 	needsCompaction, isCompacting bool
-	nextGCTime                    time.Duration
+	nextGCTime, nextEvictionTime  time.Duration
 	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
 	maxStartTime hlc.Timestamp
 	// sweepNumber is that of the last sweep that has visited the shard, and measured usage.
@@ -72,6 +72,7 @@ type OutgoingSnapshots interface {
 // Budgets are the fields of store.Budgets that the scheduler enforces.
 type Budgets struct {
 	WriteBufferBytes, BlockCacheBytes, TombstoneBytes, LogBytes int64
+	MaxTombstoneBytes, SealBytes, ResultBytes                   int64
 	CompactionCount, CrossShardOperationCount                   int
 }
 

@@ -1,16 +1,24 @@
 package scheduler
 
 import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // maxUnpublishedStateBytes bounds the deduplication results and tombstones that a replica's next checkpoint or split writes anew.
 const maxUnpublishedStateBytes = 4 << 20
 
+// evictionInterval separates the early evictions of one shard's results.
+const evictionInterval = 5 * time.Second
+
 // userShareDivisor gives the part of a shard's equal share of the tombstone budget that each user can always take.
 const userShareDivisor = 8
 
-// stateMemory describes the deduplication results and tombstones of all replicas. They cannot be evicted,
+// stateMemory describes the deduplication results and tombstones of all replicas. They and the seals cannot be evicted,
 // so they take up to an eighth of the block cache, and then up to three quarters of the write buffers.
 type stateMemory struct {
 	resultBytes, tombstoneBytes int64
@@ -21,7 +29,7 @@ type stateMemory struct {
 // chargeStateMemory updates stateMemory, and the limits of shards.
 func (scheduler *Scheduler) chargeStateMemory(shards []Shard) {
 	state := stateMemory{resultBytes: scheduler.sweep.totals.resultBytes, tombstoneBytes: scheduler.sweep.totals.tombstoneBytes}
-	budgets, totalBytes := &scheduler.Budgets, state.resultBytes+state.tombstoneBytes
+	budgets, totalBytes := &scheduler.Budgets, state.resultBytes+state.tombstoneBytes+scheduler.sweep.totals.sealBytes
 	state.cacheBytes = min(totalBytes, budgets.BlockCacheBytes/8) // Indexes and the minimum of decoded blocks may need the rest.
 	scheduler.engine.ReserveCacheBytes(state.cacheBytes - scheduler.stateMemory.cacheBytes)
 	scheduler.stateMemory = state
@@ -29,22 +37,48 @@ func (scheduler *Scheduler) chargeStateMemory(shards []Shard) {
 	scheduler.setMemoryLimits(shards)
 }
 
-// setMemoryLimits lets each shard's tombstones take what the others leave of the budget. A shard always
+// setMemoryLimits lets each shard take what the others leave of each budget. A shard always
 // gets an equal share, so that the purges of one shard cannot block those of another.
 func (scheduler *Scheduler) setMemoryLimits(shards []Shard) {
-	budgets := &scheduler.Budgets
-	freeBytes := budgets.TombstoneBytes - scheduler.stateMemory.tombstoneBytes
+	budgets, totals := &scheduler.Budgets, &scheduler.sweep.totals
+	computeLimit := func(budgetBytes, othersBytes int64) int64 {
+		return max(budgetBytes-othersBytes, budgetBytes/totals.shardCount)
+	}
 	for _, local := range shards {
 		if local.ID.IsSystem() { // The system shards must stay writable.
 			continue
 		}
-		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}
-		if budgets.TombstoneBytes > 0 {
-			shareBytes := budgets.TombstoneBytes / scheduler.sweep.totals.shardCount
-			limits.TombstoneBytes, limits.UserTombstoneBytes = max(local.usage.tombstoneBytes+freeBytes, shareBytes), shareBytes/userShareDivisor
-		}
-		local.Replica.SetMemoryLimits(limits)
+		otherTombstoneBytes := totals.tombstoneBytes - local.usage.tombstoneBytes
+		local.Replica.SetMemoryLimits(replica.MemoryLimits{
+			CrossShardOperationCount: budgets.CrossShardOperationCount,
+			TombstoneBytes:           computeLimit(budgets.TombstoneBytes, otherTombstoneBytes),
+			UserTombstoneBytes:       budgets.TombstoneBytes / totals.shardCount / userShareDivisor,
+			MaxTombstoneBytes:        computeLimit(budgets.MaxTombstoneBytes, otherTombstoneBytes),
+			SealBytes:                computeLimit(budgets.SealBytes, totals.sealBytes-local.usage.sealBytes),
+			ResultBytes:              computeLimit(budgets.ResultBytes, totals.resultBytes-local.usage.resultBytes),
+		})
 	}
+}
+
+// evictResults makes a leader whose stored results exceed their limit evict them, without a step of the GC threshold.
+func (scheduler *Scheduler) evictResults(local Shard, now time.Duration) {
+	isNodeAboveBudget := scheduler.sweep.totals.resultBytes > scheduler.Budgets.ResultBytes
+	if leader := local.Replica; isNodeAboveBudget && now >= local.nextEvictionTime && leader.ExceedsResultMemory() {
+		local.nextEvictionTime = now + evictionInterval
+		advance := &shardpb.AdvanceGC{Threshold: uint64(leader.GetState().RequestedGCThreshold)}
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, func(shard.Result) {})
+	}
+}
+
+// getErasureTarget returns the watermark to which a shard with readThreshold should erase. Once tombstones take half of their budget,
+// a shard with many does not keep them for the erasure deadline. That rewrites a table at most once in each history.
+func (scheduler *Scheduler) getErasureTarget(local Shard, readThreshold, physicalTime hlc.Timestamp) hlc.Timestamp {
+	target := scheduler.Erasure.getShardTarget(local.ID, readThreshold, physicalTime)
+	halfBudgetBytes, totals := scheduler.Budgets.TombstoneBytes/2, &scheduler.sweep.totals
+	if halfBudgetBytes == 0 || min(totals.tombstoneBytes, local.usage.tombstoneBytes*totals.shardCount) < halfBudgetBytes {
+		return target
+	}
+	return max(target, readThreshold-readThreshold%hlc.Timestamp(scheduler.Erasure.GetHistory()))
 }
 
 // GetStateMemory returns the last estimates of the memory of the deduplication results and of the range tombstones.

@@ -31,7 +31,7 @@ type sweepSettings struct {
 
 // shardUsage is what a sweep measures of one shard, or the sum over several.
 type shardUsage struct {
-	resultBytes, tombstoneBytes, tableBytes, garbageBytes int64
+	resultBytes, tombstoneBytes, sealBytes, tableBytes, garbageBytes int64
 	// lateErasureCount counts the shards whose erasure is late.
 	shardCount, lateErasureCount int64
 }
@@ -39,6 +39,7 @@ type shardUsage struct {
 func (usage *shardUsage) addUsage(added shardUsage, factor int64) {
 	usage.resultBytes += factor * added.resultBytes
 	usage.tombstoneBytes += factor * added.tombstoneBytes
+	usage.sealBytes += factor * added.sealBytes
 	usage.tableBytes += factor * added.tableBytes
 	usage.garbageBytes += factor * added.garbageBytes
 	usage.shardCount += factor * added.shardCount
@@ -96,6 +97,7 @@ func (scheduler *Scheduler) measureShards(shards []Shard) {
 		results, tree := machine.GetResultStats(), machine.GetTree().GetStats()
 		tombstoneBytes, unpublishedBytes := machine.GetTree().EstimateTombstoneBytes()
 		usage := shardUsage{shardCount: 1, resultBytes: results.MemoryBytes, tombstoneBytes: tombstoneBytes, tableBytes: tree.TableBytes}
+		usage.sealBytes = local.Replica.GetState().Seals.GetMemoryBytes()
 		if !local.isCompacting {
 			usage.garbageBytes = tree.GarbageBytes
 		}
