@@ -48,7 +48,9 @@ rejoins, so it vouches for no purge above its freeze.
 [Fleet](../docs/fleet.md#splits-merges-and-leaders) has the thresholds. Sizes alone prevent oscillation, so a trimmed shard merges within seconds of its compaction. Load needs a memory:
 the peak rate, and ten minutes in the shard's state, which outlast its leaders. A split by size resets the peak, or a channel's old shards would stay for its half-life.
 
-"Busy" is 1,000 requests per second as a leader. That figure is a choice, not a measurement. Loop utilization would not serve, because pacing makes it nearly independent of the load.
+"Busy" is 1,000 requests per second as a leader. That figure is a choice, and may be too high: in two runs, the 30 nodes of the `grow` scenario ended at 1.26 and
+1.27 times the mean leader load, where it allows 1.25.
+Loop utilization would not serve, because pacing makes it nearly independent of the load.
 
 ## Purged boundaries
 
@@ -62,8 +64,8 @@ Five local processes on a busy machine, one run each.
 
 | Case | Before | After |
 |---|---|---|
-| A channel appends 1 MB/s and keeps 3 MB, `--split-size 1MiB` | Trim refused at 65 shards | 7 or 8 shards after 150 s, no refusal |
-| CPU of its puts and newest pages, against one shard | 4.1 to 6.4 times | 3.6 with merges alone; 2.0 with one floor poll for a page too |
+| A channel appends 1 MB/s and keeps 3 MB, `--split-size 1MiB` | Trim refused at 65 shards | 7 to 9 shards after 150 s, no refusal |
+| CPU of its puts and newest pages, against one shard | 4.1 to 6.4 times | 3.6 with merges alone; 1.6 and 2.0 with one floor poll for a page too |
 | Constant data, `--split-size 2MiB`, retention periods 3 to 16 | 26 to 92 shards | 23 to 26, at most one empty |
 | `tidemark-chaos run merges`, seven nodes: the longest write during 20 merges | | 56 ms |
 | The freeze of five sources of up to 20 MiB, under load on overloaded cores | | 36 to 252 ms |

@@ -51,7 +51,7 @@ func TestReceiptWaitsForARestoredDiskThatNeverReachedTheDirectory(t *testing.T) 
 }
 
 func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
-	runScenario(t, shortenHistory, func(scenario *scenario) {
+	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
 		prefix, leader := append(makeKey(1), "/customer-name/"...), scenario.listVoters()[0]
 		for suffix := range byte(4) {
 			put := &pb.Mutation{Key: append(bytes.Clone(prefix), suffix), Value: []byte("value")}
@@ -62,6 +62,7 @@ func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
 				leader.node.Store.FindSplitKey(firstShard, func(key []byte) { leader.node.Directory.SplitShard(key, done) })
 			})
 		}))
+		scenario.putKey(5, 1) // The shard must split again before it merges.
 		scenario.requireErasure(scenario.purgeKeys(1, 2))
 		assert.Zero(knownbug.ExpectFailure(scenario.t, "split-key-outlives-erasure"), leader.countValue(prefix[len(prefix)-len(marker{}):]))
 	})
