@@ -27,9 +27,12 @@ func (node *Node) Propose(data []byte) {
 
 // advanceCommit commits the last entry of this term that a quorum has stored. A quorum does not protect an
 // entry of an earlier term from being replaced.
+//
+// The leader must have stored the entry too. It could not apply it earlier, so no write is later. But a latest read waits
+// until the commit index is applied, and would otherwise wait for the leader's disk.
 func (node *Node) advanceCommit() {
 	for position := range node.members {
-		index := node.members[position].MatchIndex
+		index := min(node.members[position].MatchIndex, node.syncedIndex)
 		if index > node.state.CommitIndex && index >= node.termStartIndex &&
 			node.hasQuorum(func(member *Progress) bool { return member.MatchIndex >= index }) {
 			node.state.CommitIndex = index
