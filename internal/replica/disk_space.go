@@ -1,18 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // DiskState says what a node has no space for. Only the log budget refuses the commands that finish writes or free space.
 type DiskState struct {
-	// RefusesPuts and RefusesPointDeletes apply to every shard that has a replica on the node.
-	RefusesPuts, RefusesPointDeletes bool
-	// RefusesWrites applies to the shards that have no quorum without such nodes, and includes range deletes.
-	RefusesWrites bool
+	// Each applies to the shards that have no live quorum without such nodes. RefusesWrites includes range deletes.
+	RefusesPuts, RefusesPointDeletes, RefusesWrites bool
 	// LimitsLog gives the log a budget, which is a share of AvailableBytes.
 	LimitsLog      bool
 	AvailableBytes int64
@@ -80,23 +80,60 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	if leadership.findFullNode(diskFlags) == 0 {
 		return nil
 	}
-	refuse := func(refused string, node identity.NodeID) *pb.Error {
+	hasPut := slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete })
+	checkQuorum := func(isAffected bool, flag messageFlags, refused string) *pb.Error {
+		node := leadership.findFullNode(flag)
+		if !isAffected || node == 0 || leadership.hasQuorumWithSpace(flag, false) {
+			return nil
+		}
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d refuses %s: the disk of node %d is full", proposer.replica.shardID, refused, node)
 	}
-	if slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {
-		return refuse("puts", leadership.findFullNode(diskFlags))
+	failure := cmp.Or(checkQuorum(hasPut, diskFlags, "puts"), checkQuorum(true, flagNoWrites, "all writes"),
+		checkQuorum(len(request.Mutations) > 0, flagNoPointDeletes, "point deletes, which take space, but accepts range deletes"))
+	if failure != nil || len(request.Mutations) == 0 {
+		return failure
 	}
-	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace(flagNoWrites, false) {
-		return refuse("all writes", node)
+	return leadership.leaveFullDisk()
+}
+
+// leaveFullDisk begins to hand over the leadership of a full node whose shard has a quorum with space. It returns a
+// retryable error once the node has no space left for the writes that arrive meanwhile.
+func (leadership *leadership) leaveFullDisk() *pb.Error {
+	replica, host := leadership.replica, leadership.replica.host
+	if host.diskFlags == 0 {
+		return nil
 	}
-	if node := leadership.findFullNode(flagNoPointDeletes); node != 0 && len(request.Mutations) > 0 {
-		return refuse("point deletes, which take space, but accepts range deletes", node)
+	host.Loop.Post(func() {
+		if replica.leadership == leadership && host.Loop.GetMonotonicTime() >= leadership.nextTransferTime {
+			leadership.transferToNodeWithSpace()
+		}
+	})
+	if host.diskFlags&(flagNoPointDeletes|flagNoWrites) == 0 {
+		return nil
 	}
-	return nil
+	return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is handing over its leadership, because the disk is full")
+}
+
+// skipsAppend reports whether a follower falls behind instead of logging the rows of message, so that it keeps
+// the space for its checkpoints and compactions. It logs them once its shard needs it for a quorum.
+func (host *Host) skipsAppend(message *Message) bool {
+	return host.diskFlags&flagNoPointDeletes != 0 && message.hasFlag(flagQuorumHasSpace) && !message.Shard.IsSystem() &&
+		slices.ContainsFunc(message.Raft.Entries, shard.AddsRows)
+}
+
+// getSpaceFlags returns the flags of an append to receiver.
+func (leadership *leadership) getSpaceFlags(receiver *follower) messageFlags {
+	if receiver.diskFlags != 0 && leadership.hasQuorumOf(func(other *follower) bool {
+		return other.diskFlags&(flagNoPointDeletes|flagNoWrites) == 0 && leadership.replica.isLive(other.ID) &&
+			other.isVerified && leadership.isKeepingUp(other)
+	}) {
+		return flagQuorumHasSpace
+	}
+	return 0
 }
 
 // transferToNodeWithSpace hands the leadership to a follower that does not lag, once a quorum has newly reported that it
-// accepts writes or, if this leader's log is limited, that it can log more than this leader.
+// accepts writes or, if this leader's disk is full, that it has more space.
 func (leadership *leadership) transferToNodeWithSpace() {
 	replica := leadership.replica
 	if now := replica.host.Loop.GetMonotonicTime(); now >= leadership.nextSpaceQueryTime {
@@ -112,6 +149,10 @@ func (leadership *leadership) transferToNodeWithSpace() {
 		worstFlag = flagNoEntries
 	} else if replica.host.isLogLimited() {
 		worstFlag = flagLogLimited
+	} else if replica.host.diskFlags != 0 && leadership.hasQuorumWithSpace(flagDiskFull, false) {
+		worstFlag = flagDiskFull
+	} else if replica.host.diskFlags&flagNoPointDeletes != 0 && leadership.hasQuorumWithSpace(flagNoPointDeletes, false) {
+		worstFlag |= flagNoPointDeletes
 	}
 	if !leadership.hasQuorumWithSpace(worstFlag, true) {
 		return

@@ -111,7 +111,7 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 		}
 	case raft.Append, raft.Heartbeat:
 		replica.isLazy = message.hasFlag(flagLazy)
-		if !replica.observeLeaderMessage(message) {
+		if !replica.observeLeaderMessage(message) || replica.host.skipsAppend(message) {
 			return
 		}
 	case raft.PreVote:

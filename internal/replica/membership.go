@@ -163,8 +163,8 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, bounda
 		done(failure)
 		return
 	}
-	if replica.HasFullDisk() {
-		done(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot split while the disk of a replica is full", replica.shardID))
+	if replica.HasFullDisk() && (replica.host.diskFlags != 0 || !replica.leadership.hasQuorumWithSpace(diskFlags, false)) {
+		done(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot split: its leader or its quorum has a full disk", replica.shardID))
 		return
 	}
 	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: replica.state.GCPolicy.HasHoldBounds(keys)}

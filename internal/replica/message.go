@@ -76,6 +76,7 @@ const (
 	flagLogLimited                              // DiskState.LimitsLog of the sender.
 	flagNoEntries                               // The sender's node has spent its log budget.
 	flagRecentLag                               // The sender has lagged within lagMemory.
+	flagQuorumHasSpace                          // On an append: the shard commits without the replicas that refuse point deletes.
 )
 
 // Message goes from one replica of a shard to another.

@@ -33,5 +33,5 @@ func (replica *Replica) GetPutRefusal() string {
 
 // HasFullDisk reports whether a leader knows of a live replica whose disk is full.
 func (replica *Replica) HasFullDisk() bool {
-	return replica.leadership != nil && replica.leadership.proposer.checkDiskSpace(probePut) != nil
+	return replica.leadership != nil && replica.leadership.findFullNode(diskFlags) != 0
 }

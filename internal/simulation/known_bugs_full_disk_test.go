@@ -42,7 +42,7 @@ func purgeOnFullDisk(t *testing.T, fillDisks func(*scenario)) (started *scenario
 	fillDisks(started)
 	started.runFor(time.Second)
 	tryPut := func() *pb.Error { return started.serveWrite(gateway, started.makePut(0)).Error }
-	require.Equal(t, pb.ErrorCode_ERROR_CODE_DISK_FULL, tryPut().GetCode())
+	require.True(t, started.machines[4].node.Store.Disk.IsFull())
 	receipt := started.purgeKeys(1, 3)
 	return started, func() (result reclamationResult) {
 		for deadline := started.getTime() + started.historyDuration + time.Minute; result != expectedReclamation && started.getTime() < deadline; {

@@ -47,21 +47,25 @@ func TestPurgeWithARefusedRequestIDChangesNothing(t *testing.T) {
 	}
 }
 
-// sendToFullDisk sends write while a follower's disk is full.
+// sendToFullDisk sends write while three disks are full.
 func (scenario *scenario) sendToFullDisk(gateway *machine, write *pb.WriteRequest) {
-	disk := scenario.machines[3].disk
-	filler, err := disk.Create(dataDirectory + "/filler")
-	require.NoError(scenario.t, err)
-	require.NoError(scenario.t, filler.Truncate(60<<20))
-	disk.SetCapacity(64 << 20)
+	fullMachines := scenario.machines[2:5]
+	for _, full := range fullMachines {
+		filler, err := full.disk.Create(dataDirectory + "/filler")
+		require.NoError(scenario.t, err)
+		require.NoError(scenario.t, filler.Truncate(60<<20))
+		full.disk.SetCapacity(64 << 20)
+	}
 	scenario.runFor(3 * time.Second)
 	for _, index := range []int{0, 9} { // An idle leader learns of the full disk from its next entry.
 		scenario.serveWrite(gateway, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(index), Delete: true}}})
 	}
 	scenario.runFor(time.Second)
 	require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_DISK_FULL, scenario.serveWrite(gateway, write).Error.GetCode())
-	disk.SetCapacity(memfs.DefaultCapacityBytes)
-	require.NoError(scenario.t, filler.Truncate(0))
+	for _, full := range fullMachines {
+		full.disk.SetCapacity(memfs.DefaultCapacityBytes)
+		require.NoError(scenario.t, full.disk.Remove(dataDirectory+"/filler"))
+	}
 	scenario.runFor(3 * time.Second)
 }
 

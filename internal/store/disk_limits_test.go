@@ -119,13 +119,16 @@ func (cluster *testCluster) makeRangeDelete(span keyspan.Span) *pb.Request {
 }
 
 // writeUntilRefused returns the first error of the leader, or nil after maxCount requests with incompressible keys of 2 KiB.
+// It ignores changes of leader, because the first node to fill hands over.
 func (cluster *testCluster) writeUntilRefused(maxCount int, makeRequest func(key string) *pb.Request) *pb.Error {
 	key, random := make([]byte, 2<<10), rand.NewChaCha8([32]byte{})
 	for range maxCount {
 		_, _ = random.Read(key)
 		response := cluster.sendRequest(cluster.waitForLeader(), makeRequest("row"+string(key)), 5*time.Second)
 		require.NotNil(cluster.t, response, "a write got no response")
-		if response.Error != nil {
+		code := response.Error.GetCode()
+		if response.Error != nil && code != pb.ErrorCode_ERROR_CODE_NOT_LEADER && code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN &&
+			code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 			return response.Error
 		}
 		cluster.world.RunFor(5 * time.Millisecond)

@@ -113,11 +113,10 @@ func TestCorruptReplicaIsRebuiltFromPeers(t *testing.T) {
 
 func TestFullDiskRefusesOnlyPuts(t *testing.T) {
 	cluster := startTestCluster(t, 5)
-	leader, full := cluster.waitForLeader(), cluster.listFollowers()[0]
-	full.fileSystem.SetCapacity(64 << 20)
-	filler, err := full.fileSystem.Create("/data/filler")
-	require.NoError(t, err)
-	require.NoError(t, filler.Truncate(60<<20))
+	leader, fullNodes := cluster.waitForLeader(), cluster.listFollowers()[:3]
+	for _, node := range fullNodes {
+		cluster.fillDisk(node, 4<<20)
+	}
 	cluster.waitUntil("a refusal", 2*time.Second, func() bool {
 		return cluster.sendRequest(leader, cluster.makePut("key", "value"), time.Second).GetError().GetCode() == pb.ErrorCode_ERROR_CODE_DISK_FULL
 	})
@@ -125,7 +124,9 @@ func TestFullDiskRefusesOnlyPuts(t *testing.T) {
 	deletion.Write.Mutations[0].Delete = true
 	cluster.sendToLeader(deletion)
 	require.Empty(t, cluster.get("first"))
-	require.NoError(t, filler.Truncate(0))
+	for _, node := range fullNodes {
+		require.NoError(t, node.fileSystem.Remove("/data/filler"))
+	}
 	cluster.put("key", "value")
 }
 

@@ -77,7 +77,7 @@ func (monitor *DiskMonitor) RecordDiskUsage(usage env.DiskUsage) {
 		GetFlushedBytes: func() int64 { return monitor.scheduler.engine.GetStats().FlushedBytes },
 	})
 	if diskState.RefusesPuts && !wasFull {
-		monitor.scheduler.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
+		monitor.scheduler.Logger.Warn("the disk is nearly full; shards without a quorum of other disks refuse puts", "available_bytes", usage.AvailableBytes)
 	}
 	refusedWrites := monitor.scheduler.host.RefusesWrites()
 	if monitor.scheduler.host.SetDiskState(diskState); diskState.RefusesWrites && !refusedWrites {

@@ -1,0 +1,17 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/replica/raft"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// AddsRows reports whether applying entry buffers versions, or needs a flush.
+func AddsRows(entry raft.Entry) bool {
+	_, commands, _ := DecodeEntry(entry) // Its apply reports a malformed entry.
+	return slices.ContainsFunc(commands, func(command *shardpb.Command) bool {
+		return len(command.GetWrite().GetMutations())+len(command.GetPrepare().GetPart().GetMutations()) > 0 ||
+			command.GetLoad() != nil || command.GetSplit() != nil
+	})
+}

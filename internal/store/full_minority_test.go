@@ -1,0 +1,39 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShardAcceptsPutsWhileAMinorityOfItsDisksIsFull(t *testing.T) {
+	const reserveBytes, rowCount = 64 << 20 / 10, 160
+	value := makeIncompressibleValue(64 << 10)
+	for _, freeBytes := range []int64{reserveBytes - 1<<10, reserveBytes / 3, 0} {
+		t.Run(fmt.Sprint(freeBytes), func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			fullNodes := []*testNode{cluster.waitForLeader(), cluster.listFollowers()[0]}
+			for _, node := range fullNodes {
+				cluster.fillDisk(node, freeBytes)
+			}
+			cluster.world.RunFor(time.Second)
+			var timestamp uint64
+			for index := range rowCount { // The rows exceed the reserve.
+				timestamp = cluster.put(fmt.Sprint("row", index), value)
+				cluster.world.RunFor(50 * time.Millisecond)
+			}
+			require.NotContains(t, []any{fullNodes[0].store.options.NodeID, fullNodes[1].store.options.NodeID},
+				cluster.waitForLeader().store.options.NodeID)
+			for _, node := range fullNodes {
+				require.GreaterOrEqual(t, int64(node.store.Disk.GetUsage().AvailableBytes), min(freeBytes, reserveBytes/8))
+				require.NoError(t, node.fileSystem.Remove("/data/filler"))
+			}
+			cluster.world.RunFor(time.Minute)
+			for _, node := range fullNodes {
+				cluster.requireValueOnReplica(node, fmt.Sprint("row", rowCount-1), max(timestamp, cluster.put("last", "value")), value)
+			}
+		})
+	}
+}
