@@ -67,9 +67,9 @@ func TestAbsentNodeDelaysOnlyTheReceiptsOfItsShards(t *testing.T) {
 	})
 }
 
-// requireDelayedErasure stops absent, which holds the value of put at key 8 outside its replicas, and purges that key.
+// requireDelayedErasure stops absent once it holds the value of put at key 8 outside its replicas, and purges that key.
 func (scenario *scenario) requireDelayedErasure(absent *machine, put *pb.WriteRequest) {
-	scenario.runFor(time.Second)
+	require.True(scenario.t, scenario.runUntil(func() bool { return absent.countValue(put.Mutations[0].Value) > 0 }, time.Minute))
 	absent.kill(2*scenario.erasureDeadline + time.Second)
 	purged := scenario.purgeKeys(8, 9)
 	require.False(scenario.t, scenario.isErasedAfter(purged, 2*scenario.erasureDeadline))
@@ -83,6 +83,16 @@ func TestAbsentReplicaOfAHomeShardDelaysTheReceiptsOfItsParticipants(t *testing.
 		batch.Precondition = &pb.Precondition{Key: makeKey(1), IfAbsent: true} // It selects the home shard.
 		require.Nil(t, scenario.tryWrite(batch))
 		scenario.requireDelayedErasure(absent, batch)
+	})
+}
+
+func TestAbsentReplicaOfACancelledMergeDelaysTheReceiptsOfItsSource(t *testing.T) {
+	runAbsenceScenario(t, func(scenario *scenario, absent *machine) {
+		put, gateway := scenario.makePut(8), scenario.machines[0]
+		require.Nil(t, scenario.tryWrite(put))
+		source := gateway.node.Routes.Find(makeKey(8)).Shard
+		gateway.process.Post(func() { gateway.node.Directory.MergeShard(source, nil, func(*pb.MergeShardResponse, *pb.Error) {}) })
+		scenario.requireDelayedErasure(absent, put)
 	})
 }
 
