@@ -203,7 +203,7 @@ type promotionBacklog struct{ appliedCount, committedCount, bufferedBytes float6
 func (run *promotion) getLastIndexes(node *local.Node) map[uint64]uint64 {
 	lastIndexes := map[uint64]uint64{}
 	for _, replica := range run.harness.GetNodeStatus(node).Replicas {
-		if shard := replica.Route.Shard; len(shard.End) > 0 {
+		if shard := replica.Route.Shard; len(shard.End) > 0 && !shard.GetShardID().IsSystem() {
 			lastIndexes[shard.Id] = replica.LastIndex
 		}
 	}
