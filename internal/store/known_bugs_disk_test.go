@@ -24,6 +24,7 @@ func TestNodeStartsWithAManifestLargerThanItsFreeSpace(t *testing.T) {
 	cluster.restartWithHistory(time.Hour)
 	full := cluster.listFollowers()[0]
 	cluster.fillDisk(full, freeBytes)
+	cluster.removeTombstoneBudget()
 	require.Nil(t, cluster.writeUntilRefused(maxPurgeCount, func(key string) *pb.Request {
 		return cluster.makeRangeDelete(keyspan.FromKey([]byte(key)))
 	}))

@@ -52,6 +52,7 @@ func TestFloorRecordsLeaveTheSpaceForAFailover(t *testing.T) {
 // The two followers fall behind while the other three log entries, and cannot catch up with the next leader.
 func TestShardWithTwoFullFollowersSurvivesAFailover(t *testing.T) {
 	cluster := startFullCluster(t, func(cluster *testCluster) []*testNode { return cluster.listFollowers()[:2] })
+	cluster.removeTombstoneBudget()
 	for index := range 1000 {
 		request := cluster.makeRangeDelete(keyspan.FromKey(fmt.Appendf(nil, "tenant-%0200d", index)))
 		require.NotNil(t, cluster.sendRequest(cluster.waitForLeader(), request, time.Second).GetWrite())

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 func TestTombstonesOfSmallPurgesStayWithinTheNodesMemory(t *testing.T) {
@@ -66,4 +67,12 @@ func TestResultsOfSingleUseClientsStayWithinTheirBudget(t *testing.T) {
 	latest, retry := cluster.put("a", "other"), cluster.sendRequest(leader, requests[len(requests)-10*writesPerSecond], time.Second)
 	require.Nil(t, retry.Error)
 	require.Less(t, retry.Write.CommitTimestamp, latest, "a recent write keeps its result")
+}
+
+// removeTombstoneBudget lets a test of full disks write more tombstones than its nodes' small memory admits, until they restart.
+func (cluster *testCluster) removeTombstoneBudget() {
+	for _, node := range cluster.nodes {
+		node.store.Scheduler.Budgets.TombstoneBytes = 0
+		node.store.FindReplica(testShardID).SetMemoryLimits(replica.MemoryLimits{})
+	}
 }
