@@ -18,8 +18,8 @@ func init() {
 	})
 }
 
-// overloadedCoreCount is how many cores all nodes share.
-const overloadedCoreCount = 3
+// overloadedCoreCount is how many cores all nodes share. Each has overloadedMemoryBytes.
+const overloadedCoreCount, overloadedMemoryBytes = 3, 512 << 20
 
 // listCores returns up to count of this process's cores, separated by commas.
 func (harness *Harness) listCores(count int) string {
@@ -34,8 +34,8 @@ func (harness *Harness) listCores(count int) string {
 	return strings.Join(cores, ",")
 }
 
-func runOverload(harness *Harness) {
-	const overloadFactor, recoveryTime, normalWriteP99Ms = 5, 5 * time.Second, 25
+// startOverloadCluster starts a load of overloadFactor times the peak, and returns that peak.
+func (harness *Harness) startOverloadCluster(overloadFactor float64) float64 {
 	config := harness.newBenchmarkConfig()
 	// The generator can only outrun nodes that have few cores. The peak here is the highest
 	// throughput at any latency, so it takes more calls in flight than usual.
@@ -45,18 +45,24 @@ func runOverload(harness *Harness) {
 	}
 	config.Load.Concurrency = 16_384
 	// With small write buffers, flushes and compactions already run while the peak is measured.
-	config.NodeMemoryBytes = 512 << 20
+	config.NodeMemoryBytes = overloadedMemoryBytes
 	peakRate := harness.startClusterAtPeak(config)
 	// Above the client's limit, excess calls are refused instead of waiting in the generator.
 	config.Load.Rate, config.Load.Concurrency = overloadFactor*peakRate, 2*client.DefaultMaxPendingCalls
 	harness.StartLoad(config.Load)
+	return peakRate
+}
+
+func runOverload(harness *Harness) {
+	const overloadFactor, recoveryTime, normalWriteP99Ms = 5, 5 * time.Second, 25
+	peakRate := harness.startOverloadCluster(overloadFactor)
 	harness.Runner.SetRate(peakRate / 2)
 	harness.Sleep(2 * time.Second)
 	before := harness.MeasureLoad(3 * time.Second)
 	harness.RecordMetric("before_write_p99_ms", before.WriteP99Ms)
 
-	harness.PrintProgress("offering %.0f rows/s", config.Load.Rate)
-	harness.Runner.SetRate(config.Load.Rate)
+	harness.PrintProgress("offering %.0f rows/s", overloadFactor*peakRate)
+	harness.Runner.SetRate(overloadFactor * peakRate)
 	window := harness.Runner.StartWindow()
 	var residentBytes uint64
 	for endTime := time.Now().Add(harness.getDuration(30 * time.Second)); time.Now().Before(endTime); harness.Sleep(time.Second / 2) {
@@ -75,7 +81,7 @@ func runOverload(harness *Harness) {
 	harness.ExpectAtLeast("refused_call_count", float64(during.OverloadedCount), 1)
 	harness.RecordMetric("cutoff_timeout_count", float64(during.CutoffTimeoutCount))
 	harness.ExpectAtMost("other_error_count", float64(during.ErrorCount-during.OverloadedCount-during.CutoffTimeoutCount), 0)
-	harness.ExpectAtMost("highest_resident_mib", float64(residentBytes>>20), float64(config.NodeMemoryBytes>>20))
+	harness.ExpectAtMost("highest_resident_mib", float64(residentBytes>>20), overloadedMemoryBytes>>20)
 	harness.ExpectTimedAtMost("after_write_p99_ms", after.WriteP99Ms, max(normalWriteP99Ms, 1.5*before.WriteP99Ms))
 	harness.RecordMetric("overload_longest_write_ms", during.LongestWriteMs)
 	harness.ExpectNoErrors(after)
