@@ -59,6 +59,7 @@ func (client *Client) newCall(ctx context.Context, request *pb.Request, span key
 	callCount, byteCount := client.pendingCalls.Add(1), client.pendingBytes.Add(int64(size))
 	if callCount > int64(client.options.MaxPendingCalls) || (callCount > 1 && byteCount > int64(client.options.MaxPendingBytes)) {
 		client.releasePending(size)
+		client.overload.recordPendingLimit(client.getTime())
 		return nil, newError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "client has %d pending calls of %d bytes; MaxPendingCalls is %d and MaxPendingBytes is %d",
 			callCount, byteCount, client.options.MaxPendingCalls, client.options.MaxPendingBytes)
 	}
@@ -132,7 +133,7 @@ func (call *call) dispatch() {
 	if connection, call.isDirect = call.selectConnection(); connection == nil {
 		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
 	} else if err := connection.enqueue(call); errors.Is(err, errCongested) {
-		call.finish(nil, &Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED, Message: connection.congestionMessage})
+		connection.refuseCall(call)
 	} else if err != nil {
 		call.handleFailure(routing.NewTransportError(connection.node, err, false))
 	}
@@ -199,7 +200,9 @@ func (call *call) handleResponse(response *pb.Response) {
 			call.client.monitor.needsRoutes.Store(true)
 		}
 		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
-		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
+		call.handleFailure(&pb.Error{
+			Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp, HasBacklog: failure.HasBacklog,
+		})
 		return
 	}
 	if call.retry.GetLastFailure() != nil {
@@ -220,7 +223,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
-	} else if !isRetryable {
+	} else if !isRetryable || failure.HasBacklog && call.mustShed(call.client.getTime()) {
 		call.fail(nil)
 		return
 	}

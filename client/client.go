@@ -75,8 +75,7 @@ type Client struct {
 	monitor    *monitor
 
 	pendingCalls, pendingBytes atomic.Int64
-	// overloadEndTime is overloadLifetime after the last refusal by a congested connection.
-	overloadEndTime atomic.Int64
+	overload                   overloadDetector
 
 	// binding is that of new calls. It changes under routeMutex.
 	binding atomic.Pointer[binding]

@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // retryWindowSize limits the window while retries wait. A failover's backlog then queues in the client,
@@ -83,6 +86,17 @@ func (pending *pendingCalls) removeSent(tag uint64) *call {
 		pending.window.startTag = max(pending.window.startTag, tag+1, pending.sent.firstIndex)
 	}
 	return removed
+}
+
+// removeAnswered is removeSent for a response. Cutoffs and refusals pass the node's queue, so each moves the window by only one tag.
+func (pending *pendingCalls) removeAnswered(response *pb.Response) *call {
+	answered := pending.sent.findCall(response.Tag)
+	if answered == nil || answered.retry.Operation != routing.OperationGetTimestamp && !response.Error.GetHasBacklog() {
+		return pending.removeSent(response.Tag)
+	}
+	pending.sent.removeCall(response.Tag)
+	pending.window.startTag = min(max(pending.window.startTag+1, pending.sent.firstIndex), pending.sent.getEndIndex())
+	return answered
 }
 
 // takeUnsent appends the calls of one message to calls, and returns an upper bound of their encoded

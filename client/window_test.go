@@ -12,15 +12,15 @@ import (
 func TestSendWindowHalvesOncePerOverloadAndRecovers(t *testing.T) {
 	var window sendWindow
 	for tag := range uint64(100) {
-		window.recordResponse(tag, 100, true)
+		window.recordResponse(tag, 100, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED})
 	}
 	require.Equal(t, initialWindowSize/2, window.getSize())
 	for tag := uint64(100); tag < 200; tag++ {
-		window.recordResponse(tag, tag+1, true)
+		window.recordResponse(tag, tag+1, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED})
 	}
 	require.Equal(t, minWindowSize, window.getSize())
 	for range maxWindowSize * responsesPerIncrease {
-		window.recordResponse(200, 201, false)
+		window.recordResponse(200, 201, nil)
 	}
 	require.Equal(t, maxWindowSize, window.getSize())
 }
@@ -37,9 +37,6 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 		return count
 	}
 	require.Equal(t, initialWindowSize, countSendable())
-	require.False(t, pending.isCongested(maxBacklogTime, false))
-	require.True(t, pending.isCongested(0, true))
-	require.True(t, pending.isCongested(maxBacklogTime+1, false))
 	pending.removeSent(9)
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 

@@ -101,6 +101,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Packets per node, and an interval that follows the load](packets.md)
 - [Keeping a node within its memory](memory-limit.md)
 - [Starved nodes](starved-nodes.md)
+- [One limiter, and overload by queue delay](limiter.md)
 - [Latency after an overload](overload-recovery.md)
 - [Revocation](revocation.md)
 - [Which request path reaches the speed targets](request-path.md)

@@ -85,8 +85,8 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster, except under a legal hold.",
 		time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
-		float64(server.Budgets.Requests.GetUsedBytes()+server.Budgets.LargeRequests.GetUsedBytes()))
-	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.Budgets.Responses.GetUsedBytes()))
+		float64(server.Budgets.Requests.GetUsed()+server.Budgets.LargeRequests.GetUsed()))
+	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.Budgets.Responses.GetUsed()))
 	if disk, err := server.Node.Store.Disk.MeasureDisk(); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))

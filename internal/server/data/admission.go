@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -15,11 +16,11 @@ const minBacklogBytes = 2 << 20
 // for long, and leave their work for the end of the overload.
 type backlogAwareExecutor struct {
 	env.Executor
-	requestBudget *guard.ByteBudget
+	requestBudget *limiter.Limiter
 }
 
 func (executor backlogAwareExecutor) IsSaturated() bool {
-	return executor.Executor.IsSaturated() && executor.requestBudget.GetUsedBytes() < minBacklogBytes
+	return executor.Executor.IsSaturated() && executor.requestBudget.GetUsed() < minBacklogBytes
 }
 
 // admitRequest validates request, records its caller, and charges it unless ReserveMemory has. It takes over
@@ -46,7 +47,7 @@ func (server *Server) admitRequest(caller guard.Caller, request *pb.Request, res
 	byteCount := guard.GetRequestBytes(request.SizeVT(), len(write.GetMutations())+len(write.GetRangeDeletes())+len(request.GetTimestamp.GetSpans()))
 	if budget := server.Budgets.GetRequestBudget(byteCount); !budget.TryAcquire(byteCount) {
 		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the requests in flight on this node reach its limit of %d bytes", budget.LimitBytes)
+			"the requests in flight on this node reach its limit of %d bytes", budget.Limit)
 	}
 	return byteCount, nil
 }

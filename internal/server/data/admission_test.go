@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -114,7 +115,7 @@ func TestLargeRequestsAreChargedAsDecodedAndLeaveTheOthersTheirBudget(t *testing
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{{Write: write}}}))
 	respond := <-responders
-	require.Greater(t, server.Budgets.LargeRequests.GetUsedBytes(), int64(mutationCount*guard.DecodedOperationBytes))
+	require.Greater(t, server.Budgets.LargeRequests.GetUsed(), int64(mutationCount*guard.DecodedOperationBytes))
 
 	_, err = client.Get(t.Context(), &pb.GetRequest{Key: []byte("key")})
 	require.NoError(t, err)
@@ -134,7 +135,7 @@ type saturatedExecutor struct{ env.Executor }
 func (saturatedExecutor) IsSaturated() bool { return true }
 
 func TestTasksDoNotYieldToABacklogOfRequests(t *testing.T) {
-	executor := backlogAwareExecutor{saturatedExecutor{}, &guard.ByteBudget{LimitBytes: 1 << 30}}
+	executor := backlogAwareExecutor{saturatedExecutor{}, &limiter.Limiter{Limit: 1 << 30}}
 	require.True(t, executor.IsSaturated())
 	require.True(t, executor.requestBudget.TryAcquire(minBacklogBytes))
 	require.False(t, executor.IsSaturated())

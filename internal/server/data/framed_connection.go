@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// One connection's share of a cycle ends after maxReadsPerCycle system calls or maxRequestsPerCycle requests.
-	maxReadsPerCycle, maxRequestsPerCycle = 16, 1024
+	// One connection's share of a cycle ends after maxReadsPerCycle system calls or maxRequestsPerCycle requests. That is
+	// more than a cycle starts, so a backlog moves from the socket to the scheduler, which can measure its delay.
+	maxReadsPerCycle, maxRequestsPerCycle = 16, 4 * cycleWeight
 	// A request above MinUnmeteredBytes may take largeReceiveTimeout more than its size allows for.
 	largeReceiveTimeout = 10 * time.Second
 	// maxUnslottedBytes is the largest message that can be read without a slot.
@@ -208,11 +209,11 @@ func (connection *framedConnection) beginMessage() error {
 		connection.beginLargeMessage(length, &largeMessage{release: func() { inbound.SharedBuffer.Release(int64(length)) }})
 	default:
 		connection.delegateWork(func() func() {
-			if inbound.AcquireSlot(connection.lifetime, connection.caller.Name) != nil {
+			if inbound.Slots.Acquire(connection.lifetime, connection.caller.Name, 1) != nil {
 				return connection.close
 			}
 			return func() {
-				connection.beginLargeMessage(length, &largeMessage{release: inbound.ReleaseSlot, hasSlot: true})
+				connection.beginLargeMessage(length, &largeMessage{release: func() { inbound.Slots.Release(1) }, hasSlot: true})
 			}
 		})
 	}
@@ -290,7 +291,7 @@ func (connection *framedConnection) scheduleProgressCheck() {
 		if len(connection.message) >= large.checkedBytes+guard.MinSlotBytes {
 			large.checkedBytes, large.stallTime = len(connection.message), 0
 		}
-		if large.remainingTime <= 0 || large.hasSlot && large.stallTime >= guard.SlotInterval && connection.server.Budgets.Inbound.CountWaiters() > 0 {
+		if large.remainingTime <= 0 || large.hasSlot && large.stallTime >= guard.SlotInterval && connection.server.Budgets.Inbound.Slots.CountWaiters() > 0 {
 			connection.close()
 		} else {
 			connection.scheduleProgressCheck()

@@ -122,15 +122,15 @@ func TestInvalidFramedMessageClosesTheConnection(t *testing.T) {
 
 func TestLargeFramedMessageWaitsForASlot(t *testing.T) {
 	server, connect := startFramedTest(t)
-	require.NoError(t, server.Budgets.Inbound.AcquireSlot(t.Context(), ""))
+	require.NoError(t, server.Budgets.Inbound.Slots.Acquire(t.Context(), "", 1))
 	connection, err := connect()
 	require.NoError(t, err)
 	require.NoError(t, exchangeWrite(connection, 1<<20))
 	result := make(chan error, 1)
 	go func() { result <- exchangeWrite(connection, pb.MaxValueBytes) }()
-	require.Eventually(t, func() bool { return server.Budgets.Inbound.CountWaiters() == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return server.Budgets.Inbound.Slots.CountWaiters() == 1 }, time.Minute, time.Millisecond)
 	require.Empty(t, result)
-	server.Budgets.Inbound.ReleaseSlot()
+	server.Budgets.Inbound.Slots.Release(1)
 	require.NoError(t, <-result)
 }
 
@@ -138,7 +138,7 @@ func TestLargeFramedMessageWaitsForASlot(t *testing.T) {
 func startPartialMessage(t *testing.T, server *Server, connection *framed.Connection, length, sentBytes int) {
 	_, err := connection.Write(append(binary.BigEndian.AppendUint32(nil, uint32(length)), make([]byte, sentBytes)...))
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return server.Budgets.Inbound.CountUsedSlots() == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return server.Budgets.Inbound.Slots.GetUsed() == 1 }, time.Minute, time.Millisecond)
 }
 
 func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
@@ -149,7 +149,7 @@ func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
 
 	// A pause is harmless while nobody waits.
 	time.Sleep(guard.SlotInterval * 3 / 2)
-	require.Equal(t, 1, server.Budgets.Inbound.CountUsedSlots())
+	require.EqualValues(t, 1, server.Budgets.Inbound.Slots.GetUsed())
 
 	other, err := connect()
 	require.NoError(t, err)
@@ -167,13 +167,13 @@ func TestFramedMessageNeedsASlotOnceTheSharedBufferIsFull(t *testing.T) {
 	_, err = first.Write(binary.BigEndian.AppendUint32(nil, maxUnslottedBytes))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		return server.Budgets.Inbound.SharedBuffer.GetUsedBytes() == maxUnslottedBytes
+		return server.Budgets.Inbound.SharedBuffer.GetUsed() == maxUnslottedBytes
 	}, time.Minute, time.Millisecond)
 	second, err := connect()
 	require.NoError(t, err)
 	startPartialMessage(t, server, second, maxUnslottedBytes, 0)
 	require.NoError(t, errors.Join(first.Close(), second.Close()))
 	require.Eventually(t, func() bool {
-		return server.Budgets.Inbound.CountUsedSlots() == 0 && server.Budgets.Inbound.SharedBuffer.GetUsedBytes() == 0
+		return server.Budgets.Inbound.Slots.GetUsed() == 0 && server.Budgets.Inbound.SharedBuffer.GetUsed() == 0
 	}, time.Minute, time.Millisecond)
 }

@@ -69,7 +69,7 @@ func TestConcurrentLargeWritesAreNotAllBuffered(t *testing.T) {
 				firstReadBytes.CompareAndSwap(0, listener.readBytes.Load())
 				respond(&pb.Response{Write: &pb.WriteResponse{}})
 			})
-			server.Budgets.LargeRequests.LimitBytes = 1 << 30 // The server has one slot, but refuses nothing.
+			server.Budgets.LargeRequests.Limit = 1 << 30 // The server has one slot, but refuses nothing.
 			go func() { _ = server.GRPCServer.Serve(listener) }()
 			var calls sync.WaitGroup
 			for range test.connectionCount {

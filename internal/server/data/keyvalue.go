@@ -149,13 +149,26 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 	}
 	response, err := guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Response, *pb.Error)) {
 		server.Loop.CountRequest()
-		request.ShortenCutoffTimeout(server.GetUptime() - startTime)
-		server.serve(request, func(response *pb.Response) {
-			if server.Budgets.ReleaseRequest(chargedBytes); getRowBytes(response) < guard.MinReferencedBytes {
+		respond := func(response *pb.Response) {
+			server.Budgets.ReleaseRequest(chargedBytes)
+			if getRowBytes(response) < guard.MinReferencedBytes {
 				server.Metrics.RecordRequest(operation, response.Error, server.GetUptime()-startTime)
 			}
 			done(response, response.Error)
-		})
+		}
+		start := func(refusal *pb.Response) {
+			if refusal != nil {
+				respond(refusal)
+				return
+			}
+			request.ShortenCutoffTimeout(server.GetUptime() - startTime)
+			server.serve(request, respond)
+		}
+		if server.scheduler.tryStart(request, chargedBytes) {
+			start(nil)
+		} else {
+			server.scheduler.queueRequest(guard.GetConnection(ctx), request, chargedBytes, start)
+		}
 	})
 	if service.call.HasLargeResponse = err == nil && getRowBytes(response) >= guard.MinReferencedBytes; !service.call.HasLargeResponse {
 		return response, err

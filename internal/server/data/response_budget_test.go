@@ -32,7 +32,7 @@ func TestUnreadUnaryResponsesStayWithinTheBudget(t *testing.T) {
 			_, _ = call.Header() // This waits until the handler has returned.
 			calls = append(calls, call)
 		}
-		require.Positive(t, server.Budgets.Responses.GetUsedBytes())
+		require.Positive(t, server.Budgets.Responses.GetUsed())
 		return calls
 	}
 
@@ -74,8 +74,8 @@ func TestClientsThatDoNotReadLoseTheBudgetToOneThatDoes(t *testing.T) {
 		require.NoError(t, sendBatch(connect(), newGetBatch(1)))
 	}
 	require.Eventually(t, func() bool { return servedCount.Load() == stalledCount }, time.Minute, time.Millisecond)
-	require.GreaterOrEqual(t, server.Budgets.Responses.GetUsedBytes(), int64(budgetBytes))
-	require.LessOrEqual(t, server.Budgets.Responses.GetUsedBytes(), int64(budgetBytes+2*valueBytes))
+	require.GreaterOrEqual(t, server.Budgets.Responses.GetUsed(), int64(budgetBytes))
+	require.LessOrEqual(t, server.Budgets.Responses.GetUsed(), int64(budgetBytes+2*valueBytes))
 
 	reader := connect()
 	getValue := func(key string) *pb.Error {

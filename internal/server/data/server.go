@@ -2,10 +2,12 @@
 package data
 
 import (
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/backend"
-	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
 // Server admits data requests, and passes them to the node.
@@ -15,22 +17,27 @@ type Server struct {
 	serve func(*pb.Request, func(*pb.Response))
 	// waitingScanBudget is the part of the request budget for scans that wait for credit. retainedInputBudget
 	// holds the large messages of streams whose credit ended within them.
-	waitingScanBudget, retainedInputBudget guard.ByteBudget
+	waitingScanBudget, retainedInputBudget limiter.Limiter
+	scheduler                              scheduler
 	unflushed                              connectionQueue
 }
 
 // NewServer returns a server that needs RegisterService before the node starts.
 func NewServer(shared *backend.Backend) *Server {
-	server, budgetBytes := &Server{Backend: shared}, shared.Budgets.Requests.LimitBytes
-	server.waitingScanBudget.LimitBytes, server.retainedInputBudget.LimitBytes = budgetBytes/4, budgetBytes
+	server, budgetBytes := &Server{Backend: shared}, shared.Budgets.Requests.Limit
+	server.waitingScanBudget.Limit, server.retainedInputBudget.Limit = budgetBytes/4, budgetBytes
 	server.unflushed.getTime = shared.GetUptime
+	server.scheduler.initialize(budgetBytes, shared.GetUptime, func(callback func()) { server.Loop.Post(callback) })
 	return server
 }
 
 // RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
 	server.serve = serve
-	server.Loop.SetFlush(server.unflushed.flushAfterCycle)
+	server.Loop.SetFlush(func(maxDelay time.Duration) {
+		server.scheduler.finishCycle()
+		server.unflushed.flushAfterCycle(maxDelay)
+	})
 	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
 }
 

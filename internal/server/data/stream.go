@@ -63,7 +63,8 @@ type streamCall struct {
 
 func (stream *clientStream) initialize(server *Server, caller guard.Caller, transport streamTransport) {
 	stream.server, stream.caller, stream.transport = server, caller, transport
-	stream.scans = scanQueue{generation: 1, pageBytes: initialPageBytes}
+	stream.scans.generation, stream.scans.running.GetDynamicLimit = 1, stream.getScanLimit
+	stream.scans.pageBytes.Store(initialPageBytes)
 }
 
 // postRequests admits the requests of an encoded batch while the stream has credit, and returns the rest.
@@ -119,7 +120,7 @@ func isLargeRequest(message []byte) bool {
 // admitMessage returns the call of an encoded request, or queues its refusal and returns nil. It fails if message is malformed.
 func (stream *clientStream) admitMessage(message []byte, startTime, deadline time.Duration) (*streamCall, error) {
 	server, call := stream.server, &streamCall{stream: stream, startTime: startTime}
-	reservedBytes, failure := server.Budgets.ReserveMemory((*pb.Request)(nil), message, deadline)
+	reservedBytes, failure := server.Budgets.ReserveMemory(stream.caller.Name, (*pb.Request)(nil), message, deadline)
 	var err error
 	if failure != nil {
 		call.tag, call.operation, err = decodeEnvelope(message)
@@ -140,9 +141,29 @@ func (stream *clientStream) admitMessage(message []byte, startTime, deadline tim
 
 // start runs on the loop.
 func (call *streamCall) start() {
-	stream := call.stream
-	if stream.server.Loop.CountRequest(); isLongScan(call.request) {
-		stream.queueScan(call)
+	stream, server := call.stream, call.stream.server
+	server.Loop.CountRequest()
+	if server.scheduler.tryStart(call.request, call.chargedBytes) {
+		call.dispatchRequest()
+		return
+	}
+	queueTime := server.GetUptime()
+	server.scheduler.queueRequest(stream, call.request, call.chargedBytes, func(refusal *pb.Response) {
+		switch {
+		case refusal != nil:
+			call.queueResponse(refusal)
+		case stream.isClosed.Load():
+			call.queueResponse(&pb.Response{})
+		default:
+			call.request.ShortenCutoffTimeout(server.GetUptime() - queueTime)
+			call.dispatchRequest()
+		}
+	})
+}
+
+func (call *streamCall) dispatchRequest() {
+	if isLongScan(call.request) {
+		call.stream.queueScan(call)
 	} else {
 		call.serveRequest()
 	}
@@ -158,13 +179,13 @@ func (call *streamCall) serveRequest() {
 func (call *streamCall) queueResponse(response *pb.Response) {
 	stream, server, rowBytes := call.stream, call.stream.server, getRowBytes(response)
 	server.Budgets.ReleaseRequest(call.chargedBytes)
+	if call.scanGeneration != 0 {
+		defer stream.finishScan(call.scanGeneration, rowBytes) // The page is charged by then.
+	}
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.unansweredCount.Add(-1); stream.isClosed.Load() {
 		return
-	}
-	if call.scanGeneration != 0 {
-		stream.scans.finishScan(call.scanGeneration, rowBytes)
 	}
 	if failure := server.Budgets.Responses.CheckRows(&stream.account, rowBytes); failure != nil {
 		rowBytes, response = 0, &pb.Response{Error: failure}

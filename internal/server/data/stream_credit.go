@@ -1,6 +1,8 @@
 package data
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -8,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -24,14 +27,13 @@ const (
 // scanQueue holds the long scans of a stream that wait for credit. So a client's scans run only as fast as
 // it reads them, and only a few are ahead of another client's reads.
 type scanQueue struct {
-	// waiting and timer belong to the loop.
-	waiting []*streamCall
-	timer   env.Timer
-
-	// The stream's mutex guards the other fields. Only the running scans of the current generation count.
-	generation, runningCount int
+	running limiter.Limiter
 	// pageBytes follows the largest recent page.
-	pageBytes int
+	pageBytes atomic.Int64
+	// timer belongs to the loop.
+	timer env.Timer
+	// The stream's mutex guards these. Only the startedCount scans of the current generation count as running.
+	generation, startedCount int
 }
 
 func isLongScan(request *pb.Request) bool {
@@ -42,8 +44,8 @@ func isLongScan(request *pb.Request) bool {
 // getCreditBytes is safe for concurrent use.
 func (stream *clientStream) getCreditBytes() int64 {
 	budget := &stream.server.Budgets.Responses
-	freeBytes := max(budget.LimitBytes-budget.GetUsedBytes(), guard.SmallBacklogBytes)
-	return min(maxCreditBytes, budget.LimitBytes/4+1, freeBytes) - stream.account.GetUnsentBytes()
+	freeBytes := max(budget.GetFree(), guard.SmallBacklogBytes)
+	return min(maxCreditBytes, budget.Limit/4+1, freeBytes) - stream.account.GetUnsentBytes()
 }
 
 // hasCredit reports whether the stream takes requests. Otherwise a call of resumeWork follows. It is safe for concurrent use.
@@ -65,7 +67,7 @@ func (stream *clientStream) releaseBytes(byteCount int) {
 
 func (stream *clientStream) resumeWork() {
 	stream.transport.resumeReceiving()
-	stream.startScans()
+	stream.scans.running.GrantWaiters()
 }
 
 // retainInput charges a message whose remaining requests wait for credit, once. The stream ends if it fails.
@@ -77,7 +79,7 @@ func (stream *clientStream) retainInput(messageBytes int) error {
 	}
 	if budget := &stream.server.retainedInputBudget; !budget.TryAcquire(int64(messageBytes)) {
 		// This is no refusal: earlier requests of the stream may have been applied.
-		return status.Errorf(codes.Unknown, "the requests behind unread responses reach the limit of %d bytes", budget.LimitBytes)
+		return status.Errorf(codes.Unknown, "the requests behind unread responses reach the limit of %d bytes", budget.Limit)
 	}
 	stream.retainedBytes.Store(int64(messageBytes))
 	return nil
@@ -89,74 +91,84 @@ func (stream *clientStream) releaseInput() {
 	}
 }
 
+// getScanLimit returns the number of expected pages that the credit allows for. A call of resumeWork follows its increase,
+// if a scan waits.
+func (stream *clientStream) getScanLimit() int64 {
+	if stream.scans.running.CountWaiters() > 0 {
+		stream.needsCredit.Store(true)
+	}
+	if stream.isClosed.Load() {
+		return math.MaxInt64
+	}
+	pageBytes := stream.scans.pageBytes.Load()
+	return (stream.getCreditBytes() + pageBytes - 1) / pageBytes
+}
+
 // queueScan runs on the loop.
 func (stream *clientStream) queueScan(call *streamCall) {
 	switch budget := &stream.server.waitingScanBudget; {
-	case len(stream.scans.waiting) == 0 && !stream.isClosed.Load() && stream.acquireScanCredit(call):
-		call.serveRequest()
+	case stream.scans.running.TryAcquire(1):
+		stream.startScan(call)
 	case budget.TryAcquire(call.chargedBytes):
-		stream.scans.waiting = append(stream.scans.waiting, call)
-		stream.startScans()
+		queuedBytes, user := &stream.server.scheduler.queuedBytes, newSchedulerUser(stream, call.request)
+		queuedBytes.ChargeShare(user, call.chargedBytes)
+		stream.scans.running.Enqueue(nil, 1, func(bool) {
+			queuedBytes.ReleaseShare(user, call.chargedBytes)
+			budget.Release(call.chargedBytes)
+			stream.server.Loop.Post(func() { stream.startScan(call) })
+		})
+		stream.scheduleScanExpiry()
 	default:
 		call.queueResponse(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the scans that wait for their clients to read reach this node's limit of %d bytes", budget.LimitBytes)})
+			"the scans that wait for their clients to read reach this node's limit of %d bytes", budget.Limit)})
 	}
 }
 
-// startScans runs on the loop.
-func (stream *clientStream) startScans() {
+// startScan runs on the loop, once call counts as running.
+func (stream *clientStream) startScan(call *streamCall) {
 	scans := &stream.scans
-	for len(scans.waiting) > 0 {
-		call := scans.waiting[0]
-		if !stream.acquireScanCredit(call) {
-			if stream.needsCredit.Store(true); !stream.acquireScanCredit(call) {
-				break
-			}
-		}
-		scans.waiting[0], scans.waiting = nil, scans.waiting[1:]
-		stream.server.waitingScanBudget.Release(call.chargedBytes)
-		scans.cancelTimer()
-		if stream.isClosed.Load() {
-			call.queueResponse(&pb.Response{})
-		} else {
-			call.serveRequest()
-		}
-	}
-	if len(scans.waiting) > 0 && scans.timer == nil {
-		scans.timer = stream.server.Loop.Schedule(scanCreditLifetime, stream.expireScanCredit)
-	}
-}
-
-func (stream *clientStream) acquireScanCredit(call *streamCall) bool {
 	stream.mutex.Lock()
-	defer stream.mutex.Unlock()
-	scans := &stream.scans
-	if int64(scans.runningCount*scans.pageBytes) >= stream.getCreditBytes() && !stream.isClosed.Load() {
-		return false
-	}
 	call.scanGeneration = scans.generation
-	scans.runningCount++
-	return true
-}
-
-func (stream *clientStream) expireScanCredit() {
-	stream.mutex.Lock()
-	stream.scans.timer, stream.scans.runningCount = nil, 0
-	stream.scans.generation++
+	scans.startedCount++
 	stream.mutex.Unlock()
-	stream.startScans()
-}
-
-// finishScan is called under the stream's mutex.
-func (scans *scanQueue) finishScan(generation, rowBytes int) {
-	if scans.pageBytes = max(rowBytes, scans.pageBytes*7/8); generation == scans.generation {
-		scans.runningCount--
-	}
-}
-
-func (scans *scanQueue) cancelTimer() {
 	if scans.timer != nil {
 		scans.timer.Cancel()
 		scans.timer = nil
 	}
+	stream.scheduleScanExpiry()
+	if stream.isClosed.Load() {
+		call.queueResponse(&pb.Response{})
+	} else {
+		call.serveRequest()
+	}
+}
+
+// scheduleScanExpiry stops counting the running scans if others wait, and none starts for scanCreditLifetime.
+func (stream *clientStream) scheduleScanExpiry() {
+	scans := &stream.scans
+	if scans.timer != nil || scans.running.CountWaiters() == 0 {
+		return
+	}
+	scans.timer = stream.server.Loop.Schedule(scanCreditLifetime, func() {
+		stream.mutex.Lock()
+		expiredCount := scans.startedCount
+		scans.timer, scans.startedCount = nil, 0
+		scans.generation++
+		stream.mutex.Unlock()
+		scans.running.Release(int64(expiredCount))
+		stream.scheduleScanExpiry()
+	})
+}
+
+func (stream *clientStream) finishScan(generation, rowBytes int) {
+	scans := &stream.scans
+	var releasedCount int
+	stream.mutex.Lock()
+	scans.pageBytes.Store(max(int64(rowBytes), scans.pageBytes.Load()*7/8, 1))
+	if generation == scans.generation {
+		releasedCount = 1
+	}
+	scans.startedCount -= releasedCount
+	stream.mutex.Unlock()
+	scans.running.Release(int64(releasedCount))
 }

@@ -156,7 +156,7 @@ func TestWaitingScansLeaveTheRequestBudgetToOthers(t *testing.T) {
 			}
 		}
 	}))
-	require.InDelta(t, budgetBytes/4, server.Budgets.Requests.GetUsedBytes(), budgetBytes/16)
+	require.InDelta(t, budgetBytes/4, server.Budgets.Requests.GetUsed(), budgetBytes/16)
 }
 
 func TestStreamsWithoutCreditRetainBoundedInput(t *testing.T) {

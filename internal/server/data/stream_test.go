@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/osenv"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/server/admin"
@@ -89,10 +90,10 @@ func countCodes(codes map[uint64]pb.ErrorCode) map[pb.ErrorCode]int {
 
 func requireEmptyBudgets(t *testing.T, server *Server) {
 	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc([]*guard.ByteBudget{
+		return !slices.ContainsFunc([]*limiter.Limiter{
 			&server.Budgets.Requests, &server.Budgets.LargeRequests, &server.waitingScanBudget, &server.retainedInputBudget,
-			&server.Budgets.Responses.ByteBudget,
-		}, func(budget *guard.ByteBudget) bool { return budget.GetUsedBytes() != 0 })
+			&server.Budgets.Responses.Limiter,
+		}, func(budget *limiter.Limiter) bool { return budget.GetUsed() != 0 })
 	}, time.Minute, time.Millisecond)
 }
 
@@ -135,7 +136,7 @@ func TestClientThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	server, client := startStreamServer(t, budgetBytes, nil)
 	server.serve = func(_ *pb.Request, respond func(*pb.Response)) {
 		respond(response)
-		usedBytes <- server.Budgets.Responses.GetUsedBytes()
+		usedBytes <- server.Budgets.Responses.GetUsed()
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -83,7 +83,7 @@ func (call *guardedCall) receiveRequest(request proto.Message) (byteCount int64,
 			return failure
 		}
 		var failure *pb.Error
-		call.reservedBytes, failure = budgets.ReserveMemory(request, encoded, budgets.getUptime()+MaxBudgetWait)
+		call.reservedBytes, failure = budgets.ReserveMemory(call.connection.user, request, encoded, budgets.getUptime()+MaxBudgetWait)
 		if failure == nil {
 			failure = decodeMessage(encoded, request)
 		}
@@ -161,15 +161,10 @@ func (call *guardedCall) serveStream(implementation any, handle grpc.StreamHandl
 			return err
 		}
 	}
-	if call.guard.MaxUserCallCount == UnqueuedCallCount { // It would keep a slot from the connection's data streams.
-		call.isExtraStream = true
-		return handle(implementation, call)
-	}
-	select {
-	case call.connection.streamReceives <- struct{}{}:
-		defer func() { <-call.connection.streamReceives }()
-	default:
-		call.isExtraStream = true
+	// A call that never ends would keep a slot from the connection's data streams.
+	call.isExtraStream = call.guard.MaxUserCallCount == UnqueuedCallCount || !call.connection.streamReceives.TryAcquire(1)
+	if !call.isExtraStream {
+		defer call.connection.streamReceives.Release(1)
 	}
 	return handle(implementation, call)
 }

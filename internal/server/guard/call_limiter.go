@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/limiter"
 )
 
 // minUserCallBytes is what a user may have in calls of one method, however much the others have.
@@ -13,49 +14,36 @@ const minUserCallBytes = 64 * RequestOverheadBytes
 // callLimiter bounds the calls that are not data requests. Each user has its own queue for each method, and the
 // user with the most bytes in them is refused first. It is safe for concurrent use.
 type callLimiter struct {
-	limitBytes int64
-
-	mutex     sync.Mutex
-	usedBytes int64
-	userBytes map[string]int64
-	// queueBytes counts the waiting and running calls.
-	queueBytes map[callQueueKey]int64
-	semaphores map[semaphoreKey]*permitSemaphore
+	// mutex makes the two charges of a call atomic, and guards permits.
+	mutex sync.Mutex
+	// Both count the waiting and running calls. The shares of userBytes are by user, and those of queueBytes by callQueueKey.
+	userBytes, queueBytes limiter.Limiter
+	permits               map[permitKey]*permitPool
 }
 
 type callQueueKey struct{ user, method string }
 
 func newCallLimiter(limitBytes int64) *callLimiter {
-	return &callLimiter{
-		limitBytes: limitBytes, userBytes: map[string]int64{}, queueBytes: map[callQueueKey]int64{}, semaphores: map[semaphoreKey]*permitSemaphore{},
-	}
+	return &callLimiter{userBytes: limiter.Limiter{Limit: limitBytes}, permits: map[permitKey]*permitPool{}}
 }
 
 // addCall charges a call until removeCall.
-func (limiter *callLimiter) addCall(key callQueueKey, byteCount int64) *pb.Error {
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
-	freeBytes := limiter.limitBytes - limiter.usedBytes
-	if limiter.userBytes[key.user] >= freeBytes && limiter.queueBytes[key]+byteCount > minUserCallBytes {
+func (calls *callLimiter) addCall(key callQueueKey, byteCount int64) *pb.Error {
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	if calls.queueBytes.GetShare(key)+byteCount <= minUserCallBytes {
+		calls.userBytes.ChargeShare(key.user, byteCount)
+	} else if !calls.userBytes.TryAcquireShare(key.user, byteCount) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the unfinished calls of user %q on this node count as %d bytes, and %d remain free",
-			key.user, limiter.userBytes[key.user], max(freeBytes, 0))
+			key.user, calls.userBytes.GetShare(key.user), max(calls.userBytes.GetFree(), 0))
 	}
-	limiter.queueBytes[key] += byteCount
-	limiter.userBytes[key.user] += byteCount
-	limiter.usedBytes += byteCount
+	calls.queueBytes.ChargeShare(key, byteCount)
 	return nil
 }
 
-func (limiter *callLimiter) removeCall(key callQueueKey, byteCount int64) {
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
-	limiter.usedBytes -= byteCount
-	if limiter.userBytes[key.user] -= byteCount; limiter.userBytes[key.user] == 0 {
-		delete(limiter.userBytes, key.user)
-	}
-	if limiter.queueBytes[key] -= byteCount; limiter.queueBytes[key] == 0 {
-		delete(limiter.queueBytes, key)
-	}
+func (calls *callLimiter) removeCall(key callQueueKey, byteCount int64) {
+	calls.userBytes.ReleaseShare(key.user, byteCount)
+	calls.queueBytes.ReleaseShare(key, byteCount)
 }
 
 // callCharge keeps a call's permit and memory until its handler has returned and its work on the loop has ended.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -48,16 +49,16 @@ func (server *Server) findPermitScope(ctx context.Context, guard Method, request
 	})
 }
 
-type semaphoreKey struct {
+type permitKey struct {
 	callQueueKey
 	scope permitScope
-	// isShared is set, and user is empty, for the semaphore of all users.
+	// isShared is set, and user is empty, for the pool of all users.
 	isShared bool
 }
 
-// permitSemaphore exists while a call holds or awaits one of its permits.
-type permitSemaphore struct {
-	permits        chan struct{}
+// permitPool exists while a call holds or awaits one of its permits.
+type permitPool struct {
+	limiter.Limiter
 	referenceCount int
 }
 
@@ -72,38 +73,37 @@ type callPermit struct {
 
 // acquire waits until the call may run, or until ctx ends. The caller calls release in either case.
 func (permit *callPermit) acquire(ctx context.Context) error {
-	err := permit.acquireSemaphore(ctx, semaphoreKey{callQueueKey: permit.key, scope: permit.scope}, permit.maxUserCallCount)
+	err := permit.acquireFromPool(ctx, permitKey{callQueueKey: permit.key, scope: permit.scope}, permit.maxUserCallCount)
 	if err != nil || security.IsReserved(permit.key.user) { // Administration waits for no tenant.
 		return err
 	}
-	return permit.acquireSemaphore(ctx, semaphoreKey{callQueueKey{method: permit.key.method}, permit.scope, true}, nodeCallFactor*permit.maxUserCallCount)
+	return permit.acquireFromPool(ctx, permitKey{callQueueKey{method: permit.key.method}, permit.scope, true}, nodeCallFactor*permit.maxUserCallCount)
 }
 
-func (permit *callPermit) acquireSemaphore(ctx context.Context, key semaphoreKey, capacity int) error {
-	limiter := permit.limiter
-	limiter.mutex.Lock()
-	semaphore := limiter.semaphores[key]
-	if semaphore == nil {
-		semaphore = &permitSemaphore{permits: make(chan struct{}, capacity)}
-		limiter.semaphores[key] = semaphore
+func (permit *callPermit) acquireFromPool(ctx context.Context, key permitKey, capacity int) error {
+	calls := permit.limiter
+	calls.mutex.Lock()
+	pool := calls.permits[key]
+	if pool == nil {
+		pool = &permitPool{Limiter: limiter.Limiter{Limit: int64(capacity)}}
+		calls.permits[key] = pool
 	}
-	semaphore.referenceCount++
-	limiter.mutex.Unlock()
+	pool.referenceCount++
+	calls.mutex.Unlock()
 	dropReference := func() {
-		limiter.mutex.Lock()
-		defer limiter.mutex.Unlock()
-		if semaphore.referenceCount--; semaphore.referenceCount == 0 {
-			delete(limiter.semaphores, key)
+		calls.mutex.Lock()
+		defer calls.mutex.Unlock()
+		pool.referenceCount--
+		if pool.referenceCount == 0 {
+			delete(calls.permits, key)
 		}
 	}
-	select {
-	case semaphore.permits <- struct{}{}:
-		permit.releaseFunctions = append(permit.releaseFunctions, func() { <-semaphore.permits }, dropReference)
-		return nil
-	case <-ctx.Done():
+	if err := pool.Acquire(ctx, permit.key.user, 1); err != nil {
 		dropReference()
-		return status.FromContextError(ctx.Err()).Err()
+		return status.FromContextError(err).Err()
 	}
+	permit.releaseFunctions = append(permit.releaseFunctions, func() { pool.Release(1) }, dropReference)
+	return nil
 }
 
 // release may be called repeatedly.

@@ -96,9 +96,7 @@ func (fixture *guardFixture) openStream(t *testing.T, method string) grpc.Client
 
 func (fixture *guardFixture) waitForCallCount(t *testing.T, expected int) {
 	require.Eventually(t, func() bool {
-		fixture.calls.mutex.Lock()
-		defer fixture.calls.mutex.Unlock()
-		return fixture.calls.usedBytes == int64(expected*RequestOverheadBytes)
+		return fixture.calls.userBytes.GetUsed() == int64(expected*RequestOverheadBytes)
 	}, time.Minute, time.Millisecond)
 }
 
@@ -133,11 +131,11 @@ func TestEveryUnaryMethodWaitsForItsTurnToReceive(t *testing.T) {
 		for range maxReceiveCount + 1 {
 			fixture.openStream(t, method) // Its request never arrives.
 		}
-		semaphore := connection.unaryReceives
+		receives := &connection.unaryReceives
 		if method == pb.KeyValue_Write_FullMethodName {
-			semaphore = connection.writeReceives
+			receives = &connection.writeReceives
 		}
-		require.Eventually(t, func() bool { return len(semaphore) == maxReceiveCount }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return receives.GetUsed() == maxReceiveCount }, time.Minute, time.Millisecond)
 	})
 }
 
@@ -151,7 +149,7 @@ func TestOverflowEndsTheExtraStreamsOfAConnection(t *testing.T) {
 	connection := <-connections
 	first := fixture.openStream(t, pb.KeyValue_Stream_FullMethodName)
 	fixture.openStream(t, pb.KeyValue_Stream_FullMethodName)
-	require.Eventually(t, func() bool { return len(connection.streamReceives) == maxReceiveCount }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return connection.streamReceives.GetUsed() == maxReceiveCount }, time.Minute, time.Millisecond)
 	extra, result := fixture.openStream(t, pb.KeyValue_Stream_FullMethodName), make(chan error, 1)
 	go func() { result <- extra.RecvMsg(new(EncodedMessage)) }()
 	require.Eventually(t, func() bool {
@@ -161,7 +159,7 @@ func TestOverflowEndsTheExtraStreamsOfAConnection(t *testing.T) {
 		return first.SendMsg(&pb.RequestBatch{}) == nil && len(result) > 0
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, codes.ResourceExhausted, status.Code(<-result))
-	require.Len(t, connection.streamReceives, maxReceiveCount)
+	require.EqualValues(t, maxReceiveCount, connection.streamReceives.GetUsed())
 }
 
 func TestEveryMethodKeepsItsPermitUntilAbandonedWorkEnds(t *testing.T) {
@@ -243,9 +241,9 @@ func TestEveryMethodChargesItsUnreadResponses(t *testing.T) {
 			require.Eventually(t, func() bool { return handledCount.Load() > index }, time.Minute, 100*time.Microsecond)
 			fixture.waitForCallCount(t, 0)
 		}
-		unsentBytes, expectedCount := fixture.Responses.usedBytes.Load(), callCount
+		unsentBytes, expectedCount := fixture.Responses.GetUsed(), callCount
 		if guard.IsRead {
-			expectedCount = int(fixture.Responses.LimitBytes / 2 / responseBytes)
+			expectedCount = int(fixture.Responses.Limit / 2 / responseBytes)
 		}
 		require.EqualValues(t, expectedCount, unsentBytes/responseBytes)
 		for index, stream := range streams {
@@ -255,7 +253,7 @@ func TestEveryMethodChargesItsUnreadResponses(t *testing.T) {
 				require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.GetErrorCode(err))
 			}
 		}
-		require.Eventually(t, func() bool { return fixture.Responses.usedBytes.Load() == 0 }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return fixture.Responses.GetUsed() == 0 }, time.Minute, time.Millisecond)
 	})
 }
 
@@ -277,7 +275,7 @@ func TestDroppedResponseLeavesNoCharge(t *testing.T) {
 	meter, stream := &outboundMeter{budget: &ResponseBudget{}}, droppingStream{}
 	stream.ctx, stream.cancel = context.WithCancel(t.Context())
 	require.NoError(t, meter.sendMessage(stream, mem.BufferSlice{mem.SliceBuffer(make([]byte, 1<<20))}, func() {}))
-	require.Zero(t, meter.budget.usedBytes.Load())
+	require.Zero(t, meter.budget.GetUsed())
 }
 
 // fillMessages gives message one of each nested message, and puts unknown into all of them.

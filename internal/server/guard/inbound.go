@@ -2,14 +2,15 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/limiter"
 )
 
 // gRPC buffers a whole message before the request budget can refuse it. Three limits bound those buffers:
@@ -31,50 +32,24 @@ const (
 
 // InboundBudget bounds the messages that are being received. It is safe for concurrent use.
 type InboundBudget struct {
-	// slots is a semaphore for messages of any size.
-	slots chan struct{}
-	// userTurns maps each user to a semaphore that lets one of its connections wait for slots.
-	userTurns sync.Map
-	// waiterCount is the number of connections that wait for a slot.
-	waiterCount atomic.Int64
+	// Slots counts messages of any size. Users take turns, so any number of one user's stalled connections delay another user
+	// as much as two do.
+	Slots limiter.Limiter
 	// SharedBuffer holds what connections receive without a slot.
-	SharedBuffer ByteBudget
+	SharedBuffer limiter.Limiter
 }
 
 // newInboundBudget has as many slots as messages fit in budgetBytes, and at least one.
 func newInboundBudget(budgetBytes int64) *InboundBudget {
-	return &InboundBudget{slots: make(chan struct{}, max(1, budgetBytes/pb.MaxMessageBytes)), SharedBuffer: ByteBudget{LimitBytes: budgetBytes / 2}}
-}
-
-// AcquireSlot fails only if ctx ends. Users take turns, so any number of one user's stalled connections delay
-// another user as much as two do.
-func (inbound *InboundBudget) AcquireSlot(ctx context.Context, user string) error {
-	inbound.waiterCount.Add(1)
-	defer inbound.waiterCount.Add(-1)
-	stored, _ := inbound.userTurns.LoadOrStore(user, make(chan struct{}, 1))
-	turn := stored.(chan struct{})
-	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	select {
-	case inbound.slots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	return &InboundBudget{
+		Slots: limiter.Limiter{Limit: max(1, budgetBytes/pb.MaxMessageBytes)}, SharedBuffer: limiter.Limiter{Limit: budgetBytes / 2},
 	}
 }
-
-// ReleaseSlot returns the slot of AcquireSlot.
-func (inbound *InboundBudget) ReleaseSlot() { <-inbound.slots }
 
 // getUnmeteredBytes returns how much a gRPC connection may buffer without a slot. It is at most the free
 // part of the shared buffer, so those that buffer the most stop first.
 func (inbound *InboundBudget) getUnmeteredBytes() int {
-	freeBytes := inbound.SharedBuffer.LimitBytes - inbound.SharedBuffer.usedBytes.Load()
-	return int(min(max(freeBytes, MinUnmeteredBytes), maxUnmeteredBytes))
+	return int(min(max(inbound.SharedBuffer.GetFree(), MinUnmeteredBytes), maxUnmeteredBytes))
 }
 
 // MeteredConnection estimates the bytes that gRPC has read and not yet decoded.
@@ -83,8 +58,8 @@ type MeteredConnection struct {
 	user     string
 	inbound  *InboundBudget
 	outbound outboundMeter
-	// These are semaphores of maxReceiveCount. unaryReceives is for the unary methods other than Write.
-	writeReceives, unaryReceives, streamReceives chan struct{}
+	// These allow maxReceiveCount calls each. unaryReceives is for the unary methods other than Write.
+	writeReceives, unaryReceives, streamReceives limiter.Limiter
 	lifetime                                     context.Context
 	cancel                                       context.CancelFunc
 
@@ -108,8 +83,8 @@ type meteredAddress struct {
 }
 
 func newMeteredConnection(connection net.Conn, inbound *InboundBudget, responses *ResponseBudget) *MeteredConnection {
-	metered := &MeteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{}), writeReceives: make(chan struct{}, maxReceiveCount)}
-	metered.unaryReceives, metered.streamReceives = make(chan struct{}, maxReceiveCount), make(chan struct{}, maxReceiveCount)
+	metered := &MeteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{})}
+	metered.writeReceives.Limit, metered.unaryReceives.Limit, metered.streamReceives.Limit = maxReceiveCount, maxReceiveCount, maxReceiveCount
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
 	metered.outbound.budget = responses
 	// gRPC closes a connection whose read fails.
@@ -157,7 +132,7 @@ func (connection *MeteredConnection) Read(buffer []byte) (int, error) {
 		connection.intervalBytes += count
 	} else if connection.bufferedBytes > connection.inbound.getUnmeteredBytes() {
 		connection.mutex.Unlock()
-		slotError := connection.inbound.AcquireSlot(connection.lifetime, connection.user)
+		slotError := connection.inbound.Slots.Acquire(connection.lifetime, connection.user, 1)
 		connection.mutex.Lock()
 		if slotError == nil {
 			connection.slotTimer, connection.intervalBytes, connection.isSlotExpired = time.AfterFunc(SlotInterval, connection.checkProgress), 0, false
@@ -172,7 +147,7 @@ func (connection *MeteredConnection) setBufferedBytes(byteCount int) {
 		byteCount = 0 // A read that ends after Close must leave no charge.
 	}
 	sharedBytes := min(byteCount, maxUnmeteredBytes)
-	connection.inbound.SharedBuffer.usedBytes.Add(int64(sharedBytes - connection.sharedBytes))
+	connection.inbound.SharedBuffer.Charge(int64(sharedBytes - connection.sharedBytes))
 	connection.bufferedBytes, connection.sharedBytes = byteCount, sharedBytes
 }
 
@@ -189,12 +164,12 @@ func (connection *MeteredConnection) checkProgress() {
 	}
 }
 
-// ReleaseSlot is called under mutex.
+// releaseSlot is called under mutex.
 func (connection *MeteredConnection) releaseSlot() {
 	if connection.slotTimer != nil {
 		connection.slotTimer.Stop()
 		connection.slotTimer = nil
-		connection.inbound.ReleaseSlot()
+		connection.inbound.Slots.Release(1)
 	}
 }
 
@@ -218,25 +193,18 @@ func (connection *MeteredConnection) getOverflow() <-chan struct{} {
 // receiveUnary runs decode, which receives a unary request, when its turn comes.
 func (connection *MeteredConnection) receiveUnary(ctx context.Context, guard Method, decode func() error) error {
 	// Writes may cause an overflow while a small request waits briefly, so other methods fail only at the second.
-	semaphore, maxOverflowCount := connection.unaryReceives, 2
+	receives, maxOverflowCount := &connection.unaryReceives, 2
 	if guard.HasOwnReceiveQueue {
-		semaphore, maxOverflowCount = connection.writeReceives, 1
+		receives, maxOverflowCount = &connection.writeReceives, 1
 	}
 	for range maxOverflowCount {
-		select {
-		case semaphore <- struct{}{}:
-			defer func() { <-semaphore }()
+		err := receives.AcquireUnless(ctx, connection.getOverflow(), nil, 1)
+		if err == nil {
+			defer receives.Release(1)
 			return decode()
-		case <-connection.getOverflow():
-		case <-ctx.Done():
-			return ctx.Err()
+		} else if !errors.Is(err, limiter.ErrRefused) {
+			return err
 		}
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the connection's unfinished requests reach its limit of %d bytes", maxConnectionBytes)
 }
-
-// CountWaiters returns the number of connections that wait for a slot.
-func (inbound *InboundBudget) CountWaiters() int64 { return inbound.waiterCount.Load() }
-
-// CountUsedSlots returns the number of connections that hold a slot.
-func (inbound *InboundBudget) CountUsedSlots() int { return len(inbound.slots) }

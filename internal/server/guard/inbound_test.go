@@ -13,7 +13,7 @@ import (
 func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
 	const connectionCount, partBytes = 32, 32 << 10
 	inbound := newInboundBudget(16 << 20)
-	require.NoError(t, inbound.AcquireSlot(t.Context(), ""))
+	require.NoError(t, inbound.Slots.Acquire(t.Context(), "", 1))
 	var readers sync.WaitGroup
 	var readBytes atomic.Int64
 	var connections []*MeteredConnection
@@ -31,11 +31,11 @@ func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return inbound.waiterCount.Load() == connectionCount }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return inbound.Slots.CountWaiters() == connectionCount }, time.Minute, time.Millisecond)
 	for _, connection := range connections {
 		require.NoError(t, connection.Close())
 	}
 	readers.Wait()
-	require.LessOrEqual(t, readBytes.Load(), inbound.SharedBuffer.LimitBytes+connectionCount*(MinUnmeteredBytes+2*partBytes))
-	require.Zero(t, inbound.SharedBuffer.usedBytes.Load())
+	require.LessOrEqual(t, readBytes.Load(), inbound.SharedBuffer.Limit+connectionCount*(MinUnmeteredBytes+2*partBytes))
+	require.Zero(t, inbound.SharedBuffer.GetUsed())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/limiter"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // ResponseBudget bounds the responses that wait to be sent. It is safe for concurrent use.
 type ResponseBudget struct {
-	ByteBudget
+	limiter.Limiter
 
 	mutex         sync.Mutex
 	lastCheckTime time.Time
@@ -59,7 +60,7 @@ func (budget *ResponseBudget) RemoveConnection(account *ResponseAccount) {
 
 // ChargeBytes adds byteCount, which may be negative, to account.
 func (budget *ResponseBudget) ChargeBytes(account *ResponseAccount, byteCount int) {
-	budget.usedBytes.Add(int64(byteCount))
+	budget.Charge(int64(byteCount))
 	if account.unsentBytes.Add(int64(byteCount)) == 0 {
 		account.RecordProgress(minProgressBytes)
 	}
@@ -68,18 +69,18 @@ func (budget *ResponseBudget) ChargeBytes(account *ResponseAccount, byteCount in
 // CheckRows decides whether account may queue a read's result. A client gets at most as much as
 // remains free, so the one with the largest backlog is refused first.
 func (budget *ResponseBudget) CheckRows(account *ResponseAccount, rowBytes int) *pb.Error {
-	unsentBytes, freeBytes := account.unsentBytes.Load(), budget.LimitBytes-budget.usedBytes.Load()
+	unsentBytes, freeBytes := account.unsentBytes.Load(), budget.GetFree()
 	switch {
 	case rowBytes == 0 || unsentBytes < freeBytes:
 		return nil
-	case unsentBytes+int64(rowBytes) <= SmallBacklogBytes && freeBytes > -budget.LimitBytes:
+	case unsentBytes+int64(rowBytes) <= SmallBacklogBytes && freeBytes > -budget.Limit:
 		return nil
 	case freeBytes > 0:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the connection carries rows more slowly than they are requested: %d bytes are unsent", unsentBytes)
 	}
 	budget.closeStalledConnections()
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the unsent responses of this node reach its limit of %d bytes", budget.LimitBytes)
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the unsent responses of this node reach its limit of %d bytes", budget.Limit)
 }
 
 func (budget *ResponseBudget) closeStalledConnections() {

@@ -19,7 +19,7 @@ func countTurnsBefore(t *testing.T, stalledCount int, user string) (turnCount in
 				if index == stalledCount {
 					name = user
 				}
-				assert.NoError(t, inbound.AcquireSlot(t.Context(), name))
+				assert.NoError(t, inbound.Slots.Acquire(t.Context(), name, 1))
 				isLast <- index == stalledCount
 			}()
 			synctest.Wait()
@@ -28,7 +28,7 @@ func countTurnsBefore(t *testing.T, stalledCount int, user string) (turnCount in
 			if <-isLast {
 				turnCount = index
 			}
-			inbound.ReleaseSlot()
+			inbound.Slots.Release(1)
 			synctest.Wait()
 		}
 	})

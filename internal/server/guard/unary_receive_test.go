@@ -26,7 +26,7 @@ func startStalledReceives(t *testing.T, method string) *guardFixture {
 		fixture.openStream(t, method)
 	}
 	require.Eventually(t, func() bool {
-		return len(connection.writeReceives)+len(connection.unaryReceives) == maxReceiveCount
+		return connection.writeReceives.GetUsed()+connection.unaryReceives.GetUsed() == maxReceiveCount
 	}, time.Minute, time.Millisecond)
 	return fixture
 }
@@ -53,7 +53,7 @@ func TestWaitingReadOutlastsOneOverflow(t *testing.T) {
 	for method, expectedCount := range map[string]int{pb.KeyValue_Write_FullMethodName: 1, pb.KeyValue_Get_FullMethodName: 2} {
 		guard := StartNodeServer(t, nil, false).methods[method]
 		synctest.Test(t, func(t *testing.T) {
-			// Nil semaphores give no turn.
+			// Limits of zero give no turn.
 			connection, result := &MeteredConnection{overflow: make(chan struct{})}, make(chan error, 1)
 			go func() { result <- connection.receiveUnary(t.Context(), guard, nil) }()
 			for range expectedCount {

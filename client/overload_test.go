@@ -1,0 +1,51 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+func TestOnlyAGrowingBacklogIsAnOverload(t *testing.T) {
+	for name, getPendingCount := range map[string]func(milliseconds int64) int64{
+		"growing":          func(milliseconds int64) int64 { return 5000 + 3*milliseconds },
+		"constant":         func(int64) int64 { return 50_000 },
+		"draining":         func(milliseconds int64) int64 { return 100_000 - milliseconds },
+		"repeated batches": func(milliseconds int64) int64 { return 5000 + 50*(milliseconds%490) },
+	} {
+		var detector overloadDetector
+		now := time.Second
+		for now < time.Minute && !detector.recordBacklog(now, getPendingCount(now.Milliseconds())) {
+			now += time.Millisecond
+		}
+		require.Equal(t, name == "growing", now < 5*time.Second, name)
+		require.Equal(t, name == "growing", detector.isOverloaded(now), name)
+		require.False(t, detector.recordBacklog(now+backlogLifetime, 1<<20), name)
+	}
+}
+
+func TestCallThatMayHaveHadAnEffectIsNotShed(t *testing.T) {
+	client := &Client{overload: overloadDetector{stepCount: growthStepCount}}
+	client.overload.backlogEndTime.Store(int64(time.Hour))
+	refused, unknown := &call{client: client}, &call{client: client}
+	unknown.retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN})
+	for _, tested := range []*call{refused, unknown, {client: client, hasClaim: true}, {client: client, mayHoldName: true}} {
+		tested.retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED, HasBacklog: true})
+		require.Equal(t, tested == refused, tested.mustShed(0))
+	}
+}
+
+func TestResponseThatPassesTheNodesQueueMovesTheWindowByOne(t *testing.T) {
+	var pending pendingCalls
+	for range 100 {
+		pending.sent.addCall(&call{})
+	}
+	pending.sent.calls[99].retry.Operation = routing.OperationGetTimestamp
+	pending.removeAnswered(&pb.Response{Tag: 99})
+	pending.removeAnswered(&pb.Response{Tag: 98, Error: &pb.Error{HasBacklog: true}})
+	require.EqualValues(t, 2, pending.window.startTag)
+}

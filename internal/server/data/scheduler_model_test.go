@@ -1,0 +1,213 @@
+package data
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/wilvane/tidemark/client"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/server/guard"
+)
+
+// modelNode runs the real scheduler for real clients, in virtual time. Its loop takes receiveTime for each request that
+// arrives and serveTime for each that starts, and answers at the end of the cycle.
+type modelNode struct {
+	pb.UnimplementedKeyValueServer
+	listener               *bufconn.Listener
+	receiveTime, serveTime time.Duration
+	appliedCount           atomic.Int64
+	wake                   chan struct{}
+
+	mutex  sync.Mutex
+	posted []func()
+
+	// These belong to the loop.
+	scheduler scheduler
+	cycleTime time.Duration
+	responses map[pb.KeyValue_StreamServer][]*pb.Response
+}
+
+// runModel gives test a node that serves peakRate requests per second.
+func runModel(t *testing.T, peakRate int, test func(*testing.T, *modelNode)) {
+	// With parallel timers in one bubble, the race detector has aborted on an internal check.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))) // The clock starts below hlc.MinValidTimestamp.
+		requestTime, startTime := time.Second/time.Duration(peakRate), time.Now()
+		node := &modelNode{
+			listener: bufconn.Listen(16 << 10), receiveTime: requestTime / 10, serveTime: requestTime * 9 / 10,
+			wake: make(chan struct{}, 1), responses: map[pb.KeyValue_StreamServer][]*pb.Response{},
+		}
+		node.scheduler.initialize(64<<20, func() time.Duration { return time.Since(startTime) }, node.postCallback)
+		server := grpc.NewServer(grpc.StaticStreamWindowSize(16<<20), grpc.StaticConnWindowSize(16<<20), grpc.ForceServerCodecV2(guard.Codec{}))
+		pb.RegisterKeyValueServer(server, node)
+		var goroutines sync.WaitGroup
+		goroutines.Go(func() { _ = server.Serve(node.listener) })
+		goroutines.Go(func() { node.runLoop(t.Context()) })
+		t.Cleanup(goroutines.Wait)
+		t.Cleanup(server.Stop)
+		test(t, node)
+	})
+}
+
+func (node *modelNode) postCallback(callback func()) {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	node.posted = append(node.posted, callback)
+	if len(node.wake) == 0 {
+		node.wake <- struct{}{}
+	}
+}
+
+func (node *modelNode) runLoop(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-node.wake:
+		}
+		node.mutex.Lock()
+		callbacks := node.posted
+		node.posted = nil
+		node.mutex.Unlock()
+		for _, callback := range callbacks {
+			callback()
+		}
+		time.Sleep(max(node.cycleTime, 2*time.Millisecond)) // That is the tick of a paced loop.
+		for stream, responses := range node.responses {
+			_ = stream.Send(&pb.ResponseBatch{Responses: responses})
+		}
+		clear(node.responses)
+		node.cycleTime = 0
+		node.scheduler.finishCycle()
+	}
+}
+
+var modelRoute = &pb.Route{Shard: &pb.ShardDescriptor{Id: 2, Generation: 1, Replicas: []*pb.ReplicaDescriptor{{Id: 1}}}, LeaderNodeId: 1, Term: 1}
+
+const modelAddress = "node.invalid:7400"
+
+func (*modelNode) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
+	return &pb.GetRoutesResponse{
+		Routes: []*pb.Route{modelRoute}, Nodes: []*pb.NodeAddress{{NodeId: 1, Address: modelAddress}},
+		NodeId: 1, ClusterId: 7, ApiVersion: pb.APIVersion,
+	}, nil
+}
+
+func (node *modelNode) Stream(stream pb.KeyValue_StreamServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		node.postCallback(func() {
+			for _, request := range batch.Requests {
+				node.receiveRequest(stream, request)
+			}
+		})
+	}
+}
+
+func (node *modelNode) receiveRequest(stream pb.KeyValue_StreamServer, request *pb.Request) {
+	node.cycleTime += node.receiveTime
+	start := func(refusal *pb.Response) {
+		response := &pb.Response{Tag: request.Tag, Error: refusal.GetError()}
+		if refusal == nil {
+			node.serveRequest(request, response)
+		}
+		node.responses[stream] = append(node.responses[stream], response)
+	}
+	if chargedBytes := guard.GetRequestBytes(request.SizeVT(), 1); node.scheduler.tryStart(request, chargedBytes) {
+		start(nil)
+	} else {
+		node.scheduler.queueRequest(stream, request, chargedBytes, start)
+	}
+}
+
+func (node *modelNode) serveRequest(request *pb.Request, response *pb.Response) {
+	if request.GetRoute != nil {
+		response.GetRoute = &pb.GetRouteResponse{Route: modelRoute}
+		return
+	}
+	node.cycleTime += node.serveTime
+	if timestamp := uint64(time.Now().UnixNano()); request.GetTimestamp != nil {
+		response.GetTimestamp = &pb.GetTimestampResponse{Timestamp: timestamp}
+	} else {
+		node.appliedCount.Add(1)
+		response.Write = &pb.WriteResponse{CommitTimestamp: timestamp, Cutoff: request.Write.Cutoff}
+	}
+}
+
+func (node *modelNode) dialClients(t *testing.T, count int) (clients []*client.Client) {
+	for range count {
+		dialed, err := client.Dial(t.Context(), client.Options{Endpoints: []string{modelAddress}, DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return node.listener.DialContext(ctx) }),
+			grpc.WithReadBufferSize(4 << 10), grpc.WithWriteBufferSize(4 << 10),
+		}})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = dialed.Close() })
+		clients = append(clients, dialed)
+	}
+	return clients
+}
+
+// loadPhase records the calls that began in one period.
+type loadPhase struct {
+	calls        sync.WaitGroup
+	mutex        sync.Mutex
+	latencies    []time.Duration
+	refusedCount int
+}
+
+func (phase *loadPhase) startWrite(t *testing.T, sender *client.Client, batch *client.Batch) {
+	startTime := time.Now()
+	phase.calls.Add(1)
+	sender.WriteAsync(t.Context(), batch, func(_ client.WriteResult, err error) {
+		defer phase.calls.Done()
+		phase.mutex.Lock()
+		defer phase.mutex.Unlock()
+		if err == nil {
+			phase.latencies = append(phase.latencies, time.Since(startTime))
+		} else if phase.refusedCount++; !t.Failed() {
+			assert.ErrorIs(t, err, client.ErrOverloaded)
+		}
+	})
+}
+
+// waitForP99 waits for the calls of the phase.
+func (phase *loadPhase) waitForP99() time.Duration {
+	phase.calls.Wait()
+	slices.Sort(phase.latencies)
+	return phase.latencies[len(phase.latencies)*99/100]
+}
+
+func newPutBatch() *client.Batch {
+	var batch client.Batch
+	batch.Put([]byte("key"), nil)
+	return &batch
+}
+
+// offerLoad starts rate puts per second, whether or not the earlier ones are answered.
+func offerLoad(t *testing.T, clients []*client.Client, rate int, duration time.Duration) *loadPhase {
+	phase, batch, startedCount := &loadPhase{}, newPutBatch(), 0
+	for elapsed := time.Millisecond; elapsed <= duration; elapsed += time.Millisecond {
+		for ; startedCount < rate*int(elapsed.Milliseconds())/1000; startedCount++ {
+			phase.startWrite(t, clients[startedCount%len(clients)], batch)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return phase
+}
