@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
@@ -79,7 +78,8 @@ func TestLostReplicaIsRebuiltIntoTheReserve(t *testing.T) {
 			cluster.startNode(damaged)
 			require.Equal(t, uint64(reserveBytes), damaged.store.Disk.GetReserve(env.DiskUsage{TotalBytes: 64 << 20}))
 			cluster.world.RunFor(20 * time.Second)
-			assert.True(knownbug.ExpectFailure(t, "kept-log-blocks-rebuild"), damaged.isVerified())
+			assert.True(t, damaged.isVerified())
+			cluster.put("during", "value")
 			require.NoError(t, damaged.fileSystem.Remove("/data/filler"))
 			cluster.waitUntil("the rebuild", time.Minute, damaged.isVerified)
 			cluster.requireValueOnReplica(damaged, "row399", cluster.put("later", "value"), makeIncompressibleValue(8<<10))

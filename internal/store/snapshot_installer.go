@@ -54,7 +54,7 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the node has failed")
 	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID), store.IsReplaced(incoming.State.Descriptor):
 		return snapshot.MakeRefusal("the replica has been removed from its shard")
-	case store.Disk.IsFull() && local == nil:
+	case local == nil && !store.hasSpaceForReplica(incoming):
 		if incoming.IsFromLeader {
 			store.Repair.RemoveKeptFilesForSnapshot()
 		}
@@ -72,6 +72,16 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the replica first applies a split from its log")
 	}
 	return nil
+}
+
+// hasSpaceForReplica reports whether incoming may create a replica. A voter's may end in the reserve, and its kept log counts as free.
+func (store snapshotInstaller) hasSpaceForReplica(incoming *snapshot.Incoming) bool {
+	if !store.Disk.IsFull() || !incoming.State.Descriptor.FindReplica(store.options.NodeID).IsVoter() {
+		return !store.Disk.IsFull()
+	}
+	usage, kept := store.Disk.GetUsage(), store.findKeptLog(incoming)
+	return store.Snapshots.FindTransfer(incoming.Spec.ShardID) == incoming ||
+		kept != nil && usage.AvailableBytes+uint64(kept.GetBytes()) >= store.Disk.GetReserve(usage)
 }
 
 // discardCorruptTables makes room for the snapshot that rebuilds a corrupt replica. Its tables serve nothing, but stay
