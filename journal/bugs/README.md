@@ -15,7 +15,7 @@
 | [An import counts a restored copy as present, and another import then deletes it](import-skips-restored-copy.md) | fixed |
 | [An import counted rows as present that another import then undid](import-skips-undone-rows.md) | fixed |
 | [A third node is refused by a follower with two addresses in `--join`](join-refused.md) | fixed |
-| [A node that lost its manifest does not rebuild a replica that fits on its disk](kept-log-blocks-rebuild.md) | open |
+| [A node that lost its manifest does not rebuild a replica that fits on its disk](kept-log-blocks-rebuild.md) | fixed |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](large-scenarios-unproven.md) | open |
 | [Two old disks serve if one is a copy of the first learner](learner-copy-votes.md) | fixed |

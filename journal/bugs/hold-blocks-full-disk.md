@@ -6,8 +6,8 @@ A model tester of replication and storage filled five disks to their reserve wit
 After 60 s, with `--history 2s` and `--erasure-deadline 20s`, every node kept all 132 MiB, puts failed with `DISK_FULL`, and the receipt was overdue.
 Neither the receipt nor `status` named the hold. Puts worked 8 s after its release. No answer was wrong.
 
-**Cause.** A hold stops the GC threshold of its whole shard (`getGCLimit`) until the shard splits at its bounds. `Replica.Split` refuses while a live replica's disk is full,
-and `maintainHold` discards that error. So the split waits for space, and space for the split. By the code, one full replica suffices, and an export's hold does the same; neither was run.
+**Cause.** A hold stops the GC threshold of its whole shard (`getGCLimit`) until the shard splits at its bounds. `Replica.Split` refuses while the leader or a quorum has a full disk,
+and `maintainHold` discards that error. So the split waits for space, and space for the split. By the code, an export's hold does the same.
 
 **Not fixed.** No fix was attempted: it was found too late for a change to splits to be reviewed. A fix must let a split at a hold's bounds use the reserve,
 without [blocking a replica that cannot flush](split-blocks-full-follower.md).

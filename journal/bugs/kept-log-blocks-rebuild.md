@@ -1,6 +1,6 @@
 # A node that lost its manifest does not rebuild a replica that fits on its disk
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the fixes for [kept files and logs](kept-files-removed-for-another-shard.md).
 
@@ -14,4 +14,6 @@ them. The kept log that the snapshot replaces counted too, and is removed only a
 But the node ended below its reserve, so its shards refused all 20 puts that followed, whereas the shard with four voters had accepted them. That is worse than a missing
 replica, which `status` and the alerts report, so the change was undone. A fix must also let a shard take puts while one voter is below its reserve.
 
-**Test:** Both cases of `TestLostReplicaIsRebuiltIntoTheReserve` in `internal/store` are expected to fail. They also show that the rebuild finishes once there is space.
+**Fix:** The same change, once [a shard took puts with a full voter](../full-minority.md).
+
+**Test:** `TestLostReplicaIsRebuiltIntoTheReserve` in `internal/store`.
