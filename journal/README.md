@@ -28,6 +28,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Receipts in system shards that split](system-shards.md)
 - [Erasure while a node is down](absent-nodes.md)
 - [Deduplication results and tombstones in memory](sealed-results.md)
+- [Limits for tombstones, seals and stored results](state-memory-limits.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Erasing by replacing blocks](table-revisions.md)
 - [Seals](seals.md)

@@ -29,4 +29,4 @@ slip, or if a bug's entry shows that it cannot be kept. The states are model-lab
 | Rerun of an import | It is safe; it restores rows that a point delete removed | [Deletes within the history](bugs/import-restores-point-deleted.md) are fixed. **Open:** [those that left no trace](bugs/import-restores-deleted-rows.md). |
 | Partitions | They only cost time; calls stall while some links stay cut | Resolved for [one link](bugs/known-cut-link.md) and [healed links](bugs/stale-relay-bypass.md), and the simulation excuses no stall. **Open:** [all links to another shard](bugs/known-partial-partition.md). |
 | `GetTimestamp` and a failed leader | It does not wait; it may wait for an election | Slip corrected: it works without that leader, within its limit. |
-| `--memory` | Tombstones and results count against it; nothing is refused above it | **Open:** [tombstones](bugs/known-tombstone-memory.md), [large batches](bugs/known-batch-memory.md), [forwarded reads](bugs/forwarded-read-memory.md). |
+| `--memory` | Tombstones and results count against it; nothing is refused above it | **Open:** [stored results](bugs/known-tombstone-memory.md), [large batches](bugs/known-batch-memory.md), [forwarded reads](bugs/forwarded-read-memory.md). |

@@ -42,7 +42,18 @@ Deriving that bound from the retention was the first idea. It fails because the 
 
 ## Measurements
 
-Five local nodes with `--split-size 4MiB` took 98,000 purges. The directory kept 2.7 KiB, and eight shards with four leaders had 14 MiB; before, the directory had 12 MiB.
+Two clusters of five local nodes ran at the same time on a busy machine, and each took 98,000 purges. Before, the directory had 12 MiB. Now, with `--split-size 4MiB`, it kept 1.6 KiB,
+and eight shards with five leaders had 14 MiB. The times are those of whole commands, in ms: the median and the longest of 30, with the purges outside the history.
+
+| Command | One shard, before | Eight shards |
+|---|---|---|
+| `get`, for comparison | 26; 47 | 22; 32 |
+| `import` of two rows | 35; 52 | 36; 55 |
+| `purge status ID` | 30; 49 | 34; 76 |
+| `purge list` of 20 | 25; 48 | 27; 66 |
+| The same for one tenant | 29; 57 | 27; 86 |
+| The same for all tenants, by prefix | 29; 49 | 31; 48 |
+
 Nothing larger was run.
 
 ## Limits

@@ -43,7 +43,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bugs/kept-log-delays-erasure.md). | `store/scheduler` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bugs/recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bugs/erasure-late-after-outage.md). | `liveness/median_clock.go` |
-| Seals and the stored results of writes [have no bound in memory](bugs/known-tombstone-memory.md). | `store/scheduler/state_memory.go` |
 | A panic [loses the queued log records](bugs/blocked-standard-error.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
 

@@ -17,10 +17,10 @@ callers retry for hours, and each retry of a cross-shard purge would block the r
 
 The first reproduction sends no cutoff, so today's API refuses all of its purges, with or without this fix. The rerun added one.
 
-**What is left:** Purges of up to 16 spans, seals and the stored results of writes have no bound. Refusing those would stop deletion, so the
-index would have to be paged from disk, which was not attempted. The purges that are in flight when the budget is reached pass it.
+**Second fix:** Splitting the refused purges into purges of 16 spans again took the nodes above 600 MiB. Those now use reserves too, seals have a budget, and
+results are evicted early. [The decision](../state-memory-limits.md) has the options and the measurement.
 
-**Tests:** `TestTombstonesStayWithinTheNodesMemory` in `internal/store`, `TestTombstonesOfOneShardBlockOnlyItsOwnLargePurges` in
-`internal/coordinator`, and the expected failure `TestTombstonesOfSmallPurgesStayWithinTheNodesMemory`.
+**What is left:** The results of the last 30 s have no bound, nor have those whose IDs are ahead of the clocks. The purges that are in flight when a limit is reached pass it.
+A follower with less `--memory` than its leader has no say.
 
-**Cost:** A user who has filled a shard's budget needs purges of at most 16 spans, for up to `--erasure-deadline`, or for as long as a hold keeps its tombstones.
+**Tests:** `tombstone_limit_test.go` and `state_memory_test.go` in `internal/store`, and `state_memory_test.go` in `internal/simulation`.

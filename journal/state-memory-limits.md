@@ -1,0 +1,29 @@
+# Limits for tombstones, seals and stored results
+
+## Problem
+
+All three are replicated state in memory. [The tombstone budget](bugs/known-tombstone-memory.md) exempted purges of up to 16 spans, with which one user took every node
+above 600 MiB under `--memory 128MiB`. Seals and results had no budget.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Page the tombstone index from disk | It would refuse nothing, but every read searches that index, and the manifest holds a second copy. Not built. |
+| Refuse every purge above the budget | One job would stop all deletion on its shards for hours. Not built. |
+| Reserves by user and size above the budget, and a final limit | Chosen. Purges of a few short spans have the largest reserve, and stop last. The final limit is needed because each user and each new leader has its own reserves. |
+| Refuse writes while results exceed a budget | It would stop plain puts. Not built: results are evicted after 30 s instead, the default timeout of a call. A later retry is refused as expired, and never applied twice. |
+
+A tombstone can leave once the GC threshold has passed it and its tables are rewritten, but that rewrite waited for the erasure deadline. From half of the budget,
+a shard with many tombstones rewrites once in each history. With the defaults they then stay for 4 to 8 hours instead of up to 24.
+
+Seals never expire, so they have a budget of their own. In a shared one they would block purges for ever.
+
+At 50 purges a second, a node has about 110,000 tombstones of 35 MB, by calculation. Its budget is over 3 GiB, so no purge is charged or delayed.
+
+## Measurement
+
+One run on five local nodes with `--memory 128MiB`: a user sent purges of 1,000 spans with bounds of 2 KiB for four minutes, and split each refused one into purges of 16.
+Three large and 12 small ones passed, and 177 small ones were refused. The nodes had 78 to 123 MiB resident, also after a restart, and none of 435 requests to another shard failed.
+
+A refusal through gRPC took 10 s, because the node retries `OVERLOADED` for its caller. `INVALID_ARGUMENT` would be immediate, but a program would take it for a purge that can never succeed.
