@@ -223,13 +223,9 @@ func TestSoleVoterBehindItsWitnessServesAfterTheStepsThatItsErrorNames(t *testin
 
 // A peer's snapshot lets the three holders apply and checkpoint their logs without a leader. The manifests that return replace those checkpoints.
 func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
-	for _, name := range []string{"old log", "absent tables"} {
+	for _, name := range []string{"old log", "large log", "absent tables"} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startTestCluster(t, 5)
-			leader, followers := cluster.waitForLeader(), cluster.listFollowers()
-			holders := []*testNode{leader, followers[0], followers[1]}
-			followers[2].kill()
-			followers[3].kill()
+			cluster, holders := startClusterWithThreeHolders(t, name == "large log")
 			keys := []string{"a", "b", "c"}
 			for _, key := range keys {
 				cluster.put(key, "acknowledged")
@@ -254,6 +250,15 @@ func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
 			for _, node := range holders {
 				node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
 			}
+			if name == "large log" {
+				for range 3 {
+					cluster.fillShard()
+				}
+				cluster.world.RunFor(5 * time.Second)
+				for _, node := range holders {
+					require.Less(t, node.store.log.GetBytes(), 2*node.store.options.Budgets.LogBytes, "the shard without a leader pins the log")
+				}
+			}
 			cluster.world.RunFor(time.Minute)
 			require.Nil(t, cluster.findLeader(testShardID))
 			for _, node := range holders {
@@ -276,4 +281,24 @@ func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startClusterWithThreeHolders stops the test shard's other two voters. With hasChild, only two holders have the shard of the keys from "m".
+func startClusterWithThreeHolders(t *testing.T, hasChild bool) (cluster *testCluster, holders []*testNode) {
+	if !hasChild {
+		cluster = startTestCluster(t, 5)
+		holders = append([]*testNode{cluster.waitForLeader()}, cluster.listFollowers()...)
+	} else {
+		cluster = startTestCluster(t, 6)
+		cluster.splitShard("m", testShardID+1)
+		cluster.world.RunFor(time.Second)
+		leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+		cluster.moveReplica(followers[0], cluster.nodes[5])
+		cluster.world.RunFor(time.Second)
+		followers[0].kill()
+		holders = append([]*testNode{leader, cluster.nodes[5]}, followers[1:]...)
+	}
+	holders[3].kill()
+	holders[4].kill()
+	return cluster, holders[:3]
 }

@@ -19,7 +19,7 @@ func (cluster *testCluster) moveReplica(from, to *testNode) {
 	cluster.runOperation(leader, func(done func(*pb.Error)) {
 		leader.store.AddReplica(testShardID, descriptor.Generation, to.id, descriptor.FindReplica(from.id).GetReplicaID(), done)
 	})
-	cluster.waitUntil("the move", 10*time.Second, func() bool { return len(from.store.shardsByID) == 0 })
+	cluster.waitUntil("the move", 10*time.Second, func() bool { return from.store.shardsByID[testShardID] == nil })
 	cluster.world.RunFor(3 * time.Second)
 }
 
