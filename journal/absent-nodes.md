@@ -14,16 +14,17 @@ An erasure round needed every node. With 1,000 machines one is nearly always dow
 
 ## Design
 
-A shard's `Exposure` has timestamps from its own log for three ways in which rows leave it: to a former replica, to a merge, and to the home shard of a write.
+A shard's `Exposure` has timestamps from its own log for the two ways in which its entries reach other nodes, a former replica and a merge, and for the keys of other shards in them.
 A node whose watermark has passed such a timestamp has none of those rows left, so nothing must be released, and no clock is involved.
 
-For home shards, three forms were considered:
+For home shards, four forms were considered:
 
 | Form | Outcome |
 |---|---|
 | One timestamp | At 1% cross-shard writes, every busy shard would wait for every node. |
 | The home's node IDs | Unsafe: a node can log an attempt that aborts, and leave the home shard before the retry commits. |
-| The length of the prefix that the home key shares with the part's keys | Chosen. It survives splits and merges, and stores no key that a purge would have to erase. Writes within a tenant reach only that tenant's shards. |
+| The participant records the length of the prefix that its keys share with the home key | Built first, and unsafe. The home shard logs a write whose precondition fails, and no participant hears of it. A model tester repeated a committed batch with `if_absent`, and got `erased` while a stopped node's log held the value. |
+| The home shard records that length for each write that it logs | Chosen. It survives splits and merges, and stores no key that a purge would have to erase. Writes within a tenant reach only that tenant's shards. But a poll now needs every shard's answer. |
 
 While a node is silent, the service asks the leaders 200 times in each erasure deadline, and at most once a second. A key counts as absent from the node only if a leader says so, up to
 that leader's GC threshold. Such a statement stays true, so the service caches the result, and uses it in place of the node's report.
@@ -41,11 +42,12 @@ therefore keeps the watermark from before its absence, and only older files are 
 | 2 | 97.3% | 885 |
 | 10 | 48.8% | 1,025, the limit |
 
-Before, none advanced. The limit exists because every node receives the cluster record. In 60 seeds of `TestErasedReceiptsAreTrueWhileNodesAreAbsent`, 297 purges became `erased` during an
+Before, none advanced. The limit exists because every node receives the cluster record. In 60 seeds of `TestErasedReceiptsAreTrueWhileNodesAreAbsent`, 346 purges became `erased` during an
 absence, and no disk held one of their values.
 
 ## Limits
 
 - A node that has returned delays all keys until it has rewritten its log, and so does a regressed node.
 - A shard that has merged waits for any node that stops within the next erasure deadline.
+- A leader can log a cross-shard write and stop before any follower has it. If no retry is logged either, no shard knows of those values, which never were rows.
 - The delay `unreachable_node` names every silent node while a purge is not erased, even one that it does not wait for.

@@ -165,7 +165,7 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 	case request.Ping:
 		respondWithError(nil)
 	case len(request.Absences) > 0:
-		respond(&directorypb.AgentResponse{UnexposedShards: directory.listUnexposedShards(request.Absences)})
+		respond(&directorypb.AgentResponse{ShardExposures: directory.listShardExposures(request.Absences)})
 	case request.GetSummary:
 		replicas := directory.options.Store.ListReplicas()
 		summary := directory.makeSummary(replicas)

@@ -27,18 +27,16 @@ func (directory *Directory) GetWatermarks() watermark.Map {
 	return marks
 }
 
-// listUnexposedShards omits the shards that are behind the erasure schedule, whose GC thresholds would delay the others.
-func (directory *Directory) listUnexposedShards(absences []*directorypb.Absence) (shards []*directorypb.UnexposedShard) {
-	options, cluster := &directory.options, directory.GetWatermarks()
-	target := options.Store.Erasure.GetTarget(options.Clock.GetPhysicalTime())
-	recoveryTimestamp := hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp())
+// listShardExposures omits the leaders whose logs are behind the erasure schedule. Those may be deposed, and would delay all keys.
+func (directory *Directory) listShardExposures(absences []*directorypb.Absence) (shards []*directorypb.ShardExposure) {
+	options := &directory.options
+	query := erasure.ExposureQuery{
+		Absences: absences, Cluster: directory.GetWatermarks(), ErasureTarget: options.Store.Erasure.GetTarget(options.Clock.GetPhysicalTime()),
+		RecoveryTimestamp: hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp()),
+	}
 	for _, local := range options.Store.AppendReplicas(nil) {
-		state := local.GetState()
-		if !local.IsLeader() || local.GetShardID().IsSystem() || state.GCThreshold < target {
-			continue
-		}
-		if unexposed := erasure.DescribeUnexposedShard(state, absences, cluster, recoveryTimestamp); unexposed != nil {
-			shards = append(shards, unexposed)
+		if state := local.GetState(); local.IsLeader() && !local.GetShardID().IsSystem() && state.HighestTimestamp >= query.ErasureTarget {
+			shards = append(shards, query.DescribeShard(state))
 		}
 	}
 	return shards

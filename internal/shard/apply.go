@@ -153,6 +153,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	if referenced := getReferencedTimestamp(command); timestamp <= referenced {
 		return fmt.Errorf("%T has timestamp %d, expected one above %d", command.Kind, timestamp, referenced)
 	}
+	machine.state.recordForeignKeys(command.GetWrite(), timestamp)
 	result.Error = machine.state.CheckFrozen(command)
 	if result.Error != nil {
 		return nil

@@ -14,29 +14,31 @@ import (
 )
 
 const (
-	// maxDepartureCount, maxHomePrefixBytes and homeTimestampMask are part of the replicated format.
-	maxDepartureCount  = 16
-	maxHomePrefixBytes = 64
-	// homeTimestampMask rounds timestamps up by at most 0.27 s, so that few cross-shard writes change the Exposure.
-	homeTimestampMask = 1<<28 - 1
+	// maxDepartureCount, maxForeignPrefixBytes and foreignTimestampMask are part of the replicated format.
+	maxDepartureCount     = 16
+	maxForeignPrefixBytes = 64
+	// foreignTimestampMask rounds timestamps up by at most 0.27 s, so that few cross-shard writes change the Exposure.
+	foreignTimestampMask = 1<<28 - 1
 )
 
-// Exposure says which nodes besides its replicas may hold rows of a shard: former replicas, those of the home shards of its
-// cross-shard writes, and those of the target of a merge. Its erasure need not wait for any other node. It is immutable.
+// Exposure says which nodes besides its replicas may hold entries of a shard: former replicas, and those of the target of a
+// merge. It also bounds the keys of other shards in those entries. It is immutable.
 type Exposure = shardpb.Exposure
 
 // editExposure gives state a copy of its Exposure, whose lists the caller may change.
 func (state *State) editExposure() *Exposure {
 	old := state.Exposure
 	state.Exposure = &Exposure{
-		UnlistedTimestamp: old.GetUnlistedTimestamp(), Departures: slices.Clone(old.GetDepartures()), Homes: slices.Clone(old.GetHomes()),
+		UnlistedTimestamp: old.GetUnlistedTimestamp(), Departures: slices.Clone(old.GetDepartures()),
+		ForeignKeys: slices.Clone(old.GetForeignKeys()),
 	}
 	return state.Exposure
 }
 
 func importExposure(metadata *shardpb.Metadata) *Exposure {
 	if metadata.Exposure == nil {
-		return &Exposure{UnlistedTimestamp: metadata.HighestTimestamp}
+		timestamp := metadata.HighestTimestamp
+		return &Exposure{UnlistedTimestamp: timestamp, ForeignKeys: []*shardpb.Exposure_ForeignKeys{{Timestamp: timestamp}}}
 	}
 	return metadata.Exposure
 }
@@ -87,35 +89,42 @@ func (state *State) applyRecordExposure(record *shardpb.RecordExposure, timestam
 	}
 }
 
-// recordHome records that the home shard of a part that commits has logged its mutations. It stores no key, because a purge
-// could not erase that.
-func (state *State) recordHome(prepared *PreparedWrite, commit hlc.Timestamp) {
-	prefix := prepared.HomeKey[:min(len(prepared.HomeKey), maxHomePrefixBytes)]
-	for _, mutation := range prepared.Part.GetMutations() {
-		for !bytes.HasPrefix(mutation.Key, prefix) {
+// recordForeignKeys records the keys outside the shard in write, which may be nil. Their own shards cannot do that: they
+// never hear of a write that this one refuses. It stores no key, because a purge could not erase that.
+func (state *State) recordForeignKeys(write *pb.WriteRequest, timestamp hlc.Timestamp) {
+	span := state.Descriptor.GetKeySpan()
+	if !slices.ContainsFunc(write.GetMutations(), func(mutation *pb.Mutation) bool { return !span.ContainsKey(mutation.Key) }) {
+		return
+	}
+	ownKey := write.GetHomeKey()
+	if !span.ContainsKey(ownKey) { // The entry follows a split.
+		ownKey = span.Start
+	}
+	prefix := ownKey[:min(len(ownKey), maxForeignPrefixBytes)]
+	for _, mutation := range write.Mutations {
+		for !bytes.HasPrefix(mutation.Key, prefix) && !span.ContainsKey(mutation.Key) {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
-	if len(prepared.Part.GetMutations()) > 0 {
-		state.addHomes(uint32(len(prefix)), uint64(commit)|homeTimestampMask)
-	}
+	state.addForeignKeys(uint32(len(prefix)), uint64(timestamp)|foreignTimestampMask)
 }
 
-func (state *State) addHomes(prefixLength uint32, timestamp uint64) {
-	for _, homes := range state.Exposure.GetHomes() {
-		if homes.PrefixLength <= prefixLength && homes.Timestamp >= timestamp {
+func (state *State) addForeignKeys(prefixLength uint32, timestamp uint64) {
+	for _, foreign := range state.Exposure.GetForeignKeys() {
+		if foreign.PrefixLength <= prefixLength && foreign.Timestamp >= timestamp {
 			return
 		}
 	}
 	exposure := state.editExposure()
-	exposure.Homes = slices.DeleteFunc(exposure.Homes, func(homes *shardpb.Exposure_Homes) bool {
-		return homes.PrefixLength >= prefixLength && homes.Timestamp <= timestamp
+	exposure.ForeignKeys = slices.DeleteFunc(exposure.ForeignKeys, func(foreign *shardpb.Exposure_ForeignKeys) bool {
+		return foreign.PrefixLength >= prefixLength && foreign.Timestamp <= timestamp
 	})
-	index := sort.Search(len(exposure.Homes), func(index int) bool { return exposure.Homes[index].PrefixLength > prefixLength })
-	exposure.Homes = slices.Insert(exposure.Homes, index, &shardpb.Exposure_Homes{PrefixLength: prefixLength, Timestamp: timestamp})
+	index := sort.Search(len(exposure.ForeignKeys), func(index int) bool { return exposure.ForeignKeys[index].PrefixLength > prefixLength })
+	added := &shardpb.Exposure_ForeignKeys{PrefixLength: prefixLength, Timestamp: timestamp}
+	exposure.ForeignKeys = slices.Insert(exposure.ForeignKeys, index, added)
 }
 
-// IsExposedTo reports whether node may hold rows of the shard, other than through GetHomeSpan, although it has reached watermark.
+// IsExposedTo reports whether node may hold rows or entries of the shard although it has reached watermark.
 func (state *State) IsExposedTo(node identity.NodeID, watermark hlc.Timestamp) bool {
 	return state.Descriptor.FindReplica(node) != nil || state.Exposure.GetUnlistedTimestamp() >= uint64(watermark) ||
 		slices.ContainsFunc(state.Exposure.GetDepartures(), func(departure *shardpb.Exposure_Departure) bool {
@@ -123,12 +132,13 @@ func (state *State) IsExposedTo(node identity.NodeID, watermark hlc.Timestamp) b
 		})
 }
 
-// GetHomeSpan returns a span that contains the shard's, and the home keys of its writes that have committed from watermark on.
-func (state *State) GetHomeSpan(watermark hlc.Timestamp) keyspan.Span {
+// GetLoggedSpan returns a span that contains the shard's, and the keys of the writes that it has logged from watermark on.
+// After a split, only the union of the results of all parts does.
+func (state *State) GetLoggedSpan(watermark hlc.Timestamp) keyspan.Span {
 	span := state.Descriptor.GetKeySpan()
-	for _, homes := range state.Exposure.GetHomes() {
-		if homes.Timestamp >= uint64(watermark) {
-			return span.ExtendToPrefixes(int(homes.PrefixLength))
+	for _, foreign := range state.Exposure.GetForeignKeys() {
+		if foreign.Timestamp >= uint64(watermark) {
+			return span.ExtendToPrefixes(int(foreign.PrefixLength))
 		}
 	}
 	return span

@@ -35,7 +35,7 @@ func TestFormerReplicaIsExposedUntilItsWatermarkPassesItsLastEntry(t *testing.T)
 	require.Len(t, state.Exposure.Departures, maxDepartureCount)
 }
 
-func TestHomeSpanContainsTheHomeKeysOfRecentWrites(t *testing.T) {
+func TestLoggedSpanContainsTheKeysOfRecentWrites(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawKey := func() (key []byte) {
 		for range 1 + random.IntN(4) {
@@ -46,21 +46,24 @@ func TestHomeSpanContainsTheHomeKeysOfRecentWrites(t *testing.T) {
 	for range 2000 {
 		span := keyspan.Span{Start: drawKey(), End: drawKey()}
 		state := &State{Descriptor: &pb.ShardDescriptor{Start: span.Start, End: span.End}}
-		homeKeys := map[hlc.Timestamp][]byte{}
-		for range 8 {
-			if key, commit := drawKey(), hlc.Timestamp(random.Uint64N(10*homeTimestampMask)); span.ContainsKey(key) {
-				homeKeys[commit] = slices.Concat(key[:random.IntN(len(key)+1)], drawKey())
-				state.recordHome(&PreparedWrite{HomeKey: homeKeys[commit], Part: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}}}, commit)
-			}
+		if span.IsEmpty() {
+			continue
 		}
-		for commit, homeKey := range homeKeys {
-			require.True(t, state.GetHomeSpan(commit).ContainsKey(homeKey), "%s omits %q", state.GetHomeSpan(commit), homeKey)
+		writes := map[hlc.Timestamp]*pb.WriteRequest{}
+		for range 4 {
+			key, timestamp := drawKey(), hlc.Timestamp(random.Uint64N(10*foreignTimestampMask))
+			otherKey := slices.Concat(key[:random.IntN(len(key)+1)], drawKey())
+			writes[timestamp] = &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}, {Key: otherKey}}}
+			state.recordForeignKeys(writes[timestamp], timestamp)
+		}
+		for timestamp, write := range writes {
+			require.True(t, ContainsWrite(state.GetLoggedSpan(timestamp), write), "%s omits a key of %v", state.GetLoggedSpan(timestamp), write)
 		}
 	}
 	state := &State{Descriptor: &pb.ShardDescriptor{Start: []byte("acme/m"), End: []byte("beta/c")}}
-	state.addHomes(5, 10)
-	require.Equal(t, `["acme/", "beta0")`, state.GetHomeSpan(10).String())
-	require.Equal(t, `["acme/m", "beta/c")`, state.GetHomeSpan(11).String())
+	state.addForeignKeys(5, 10)
+	require.Equal(t, `["acme/", "beta0")`, state.GetLoggedSpan(10).String())
+	require.Equal(t, `["acme/m", "beta/c")`, state.GetLoggedSpan(11).String())
 }
 
 func TestExposureOfAMergedShard(t *testing.T) {
@@ -70,6 +73,14 @@ func TestExposureOfAMergedShard(t *testing.T) {
 	require.False(t, fixture.machines[firstShardID].GetState().IsExposedTo(otherNode, before))
 	fixture.mergeShards(0)
 	require.True(t, fixture.machines[firstShardID].GetState().IsExposedTo(otherNode, before), "the source may have had other nodes")
+}
+
+func TestMergedShardKeepsTheForeignKeysOfItsSource(t *testing.T) {
+	source := &State{Descriptor: &pb.ShardDescriptor{Start: []byte("acme/m"), End: []byte("acme/t")}}
+	source.addForeignKeys(5, 10)
+	merged := &State{Descriptor: &pb.ShardDescriptor{Start: []byte("acme/g"), End: []byte("acme/t")}}
+	merged.addSourceState(source)
+	require.Equal(t, `["acme/", "acme0")`, merged.GetLoggedSpan(10).String())
 }
 
 func TestCheckpointOfAnEarlierFormatIsExposedToEveryNode(t *testing.T) {

@@ -66,6 +66,9 @@ func (state *State) addSourceState(source *State) {
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
 	state.HighestCutoff = max(state.HighestCutoff, source.HighestCutoff)
 	state.exposeToAllNodes(source.HighestTimestamp)
+	for _, foreign := range source.Exposure.GetForeignKeys() {
+		state.addForeignKeys(foreign.PrefixLength, foreign.Timestamp)
+	}
 	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())

@@ -96,6 +96,20 @@ func TestAbsentReplicaOfACancelledMergeDelaysTheReceiptsOfItsSource(t *testing.T
 	})
 }
 
+// An application sends a conditional batch again, long after its commit. Only the home shard hears of that.
+func TestAbsentReplicaOfAHomeShardDelaysTheReceiptsOfARefusedWrite(t *testing.T) {
+	runAbsenceScenario(t, func(scenario *scenario, absent *machine) {
+		batch := scenario.makePuts(8, 1)
+		batch.Precondition = &pb.Precondition{Key: makeKey(1), IfAbsent: true}
+		require.Nil(t, scenario.tryWrite(batch))
+		scenario.runFor(2 * scenario.erasureDeadline)
+		require.Zero(t, absent.countValue(batch.Mutations[0].Value))
+		repeated := &pb.WriteRequest{Mutations: batch.Mutations, Precondition: batch.Precondition}
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, scenario.serveWrite(scenario.machines[0], repeated).Error.GetCode())
+		scenario.requireDelayedErasure(absent, batch)
+	})
+}
+
 func TestAbsentFormerReplicaDelaysReceiptsUntilItsFilesAreRewritten(t *testing.T) {
 	runAbsenceScenario(t, func(scenario *scenario, target *machine) {
 		put, former := scenario.makePut(8), scenario.machines[3]

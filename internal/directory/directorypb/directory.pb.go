@@ -2920,7 +2920,7 @@ type AgentRequest struct {
 	CheckVersion uint32 `protobuf:"varint,80,opt,name=check_version,json=checkVersion,proto3" json:"check_version,omitempty"`
 	// As check_version, and store that no binary without it may open the data directory.
 	PinVersion uint32 `protobuf:"varint,81,opt,name=pin_version,json=pinVersion,proto3" json:"pin_version,omitempty"`
-	// If not empty, list the shards that the recipient leads, and of which these nodes have no replica's rows.
+	// If not empty, describe the exposure to these nodes of each shard that the recipient leads.
 	Absences      []*Absence `protobuf:"bytes,70,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3024,7 +3024,7 @@ type AgentResponse struct {
 	Error            *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Summary          *NodeSummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	AcceptedShardIds []uint64               `protobuf:"varint,3,rep,packed,name=accepted_shard_ids,json=acceptedShardIds,proto3" json:"accepted_shard_ids,omitempty"`
-	UnexposedShards  []*UnexposedShard      `protobuf:"bytes,70,rep,name=unexposed_shards,json=unexposedShards,proto3" json:"unexposed_shards,omitempty"`
+	ShardExposures   []*ShardExposure       `protobuf:"bytes,70,rep,name=shard_exposures,json=shardExposures,proto3" json:"shard_exposures,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3080,9 +3080,9 @@ func (x *AgentResponse) GetAcceptedShardIds() []uint64 {
 	return nil
 }
 
-func (x *AgentResponse) GetUnexposedShards() []*UnexposedShard {
+func (x *AgentResponse) GetShardExposures() []*ShardExposure {
 	if x != nil {
-		return x.UnexposedShards
+		return x.ShardExposures
 	}
 	return nil
 }
@@ -3140,31 +3140,31 @@ func (x *Absence) GetWatermark() uint64 {
 	return 0
 }
 
-// UnexposedShard says that the absent nodes hold no version of span from gc_threshold or earlier, unless a shard that
-// overlaps home_span has logged it.
-type UnexposedShard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	HomeSpan      *tidemarkpb.Span       `protobuf:"bytes,2,opt,name=home_span,json=homeSpan,proto3" json:"home_span,omitempty"`
-	GcThreshold   uint64                 `protobuf:"fixed64,3,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+// ShardExposure says what the absent nodes can have received from the shard with span, through timestamp.
+type ShardExposure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// Contains span, and each key of which they may hold a value. It is unset if they have none.
+	ExposedSpan   *tidemarkpb.Span `protobuf:"bytes,2,opt,name=exposed_span,json=exposedSpan,proto3" json:"exposed_span,omitempty"`
+	Timestamp     uint64           `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UnexposedShard) Reset() {
-	*x = UnexposedShard{}
+func (x *ShardExposure) Reset() {
+	*x = ShardExposure{}
 	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UnexposedShard) String() string {
+func (x *ShardExposure) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UnexposedShard) ProtoMessage() {}
+func (*ShardExposure) ProtoMessage() {}
 
-func (x *UnexposedShard) ProtoReflect() protoreflect.Message {
+func (x *ShardExposure) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3176,28 +3176,28 @@ func (x *UnexposedShard) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UnexposedShard.ProtoReflect.Descriptor instead.
-func (*UnexposedShard) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardExposure.ProtoReflect.Descriptor instead.
+func (*ShardExposure) Descriptor() ([]byte, []int) {
 	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *UnexposedShard) GetSpan() *tidemarkpb.Span {
+func (x *ShardExposure) GetSpan() *tidemarkpb.Span {
 	if x != nil {
 		return x.Span
 	}
 	return nil
 }
 
-func (x *UnexposedShard) GetHomeSpan() *tidemarkpb.Span {
+func (x *ShardExposure) GetExposedSpan() *tidemarkpb.Span {
 	if x != nil {
-		return x.HomeSpan
+		return x.ExposedSpan
 	}
 	return nil
 }
 
-func (x *UnexposedShard) GetGcThreshold() uint64 {
+func (x *ShardExposure) GetTimestamp() uint64 {
 	if x != nil {
-		return x.GcThreshold
+		return x.Timestamp
 	}
 	return 0
 }
@@ -3486,19 +3486,19 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rcheck_version\x18P \x01(\rR\fcheckVersion\x12\x1f\n" +
 	"\vpin_version\x18Q \x01(\rR\n" +
 	"pinVersion\x12:\n" +
-	"\babsences\x18F \x03(\v2\x1e.tidemark.directory.v1.AbsenceR\babsences\"\xf7\x01\n" +
+	"\babsences\x18F \x03(\v2\x1e.tidemark.directory.v1.AbsenceR\babsences\"\xf4\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +
 	"\asummary\x18\x02 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12,\n" +
-	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIds\x12P\n" +
-	"\x10unexposed_shards\x18F \x03(\v2%.tidemark.directory.v1.UnexposedShardR\x0funexposedShards\"@\n" +
+	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIds\x12M\n" +
+	"\x0fshard_exposures\x18F \x03(\v2$.tidemark.directory.v1.ShardExposureR\x0eshardExposures\"@\n" +
 	"\aAbsence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x06R\twatermark\"\x8a\x01\n" +
-	"\x0eUnexposedShard\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12.\n" +
-	"\thome_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\bhomeSpan\x12!\n" +
-	"\fgc_threshold\x18\x03 \x01(\x06R\vgcThresholdB<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
+	"\rShardExposure\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x124\n" +
+	"\fexposed_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\vexposedSpan\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestampB<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -3552,7 +3552,7 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*AgentRequest)(nil),                   // 35: tidemark.directory.v1.AgentRequest
 	(*AgentResponse)(nil),                  // 36: tidemark.directory.v1.AgentResponse
 	(*Absence)(nil),                        // 37: tidemark.directory.v1.Absence
-	(*UnexposedShard)(nil),                 // 38: tidemark.directory.v1.UnexposedShard
+	(*ShardExposure)(nil),                  // 38: tidemark.directory.v1.ShardExposure
 	(tidemarkpb.NodeState)(0),              // 39: tidemark.v1.NodeState
 	(*tidemarkpb.Span)(nil),                // 40: tidemark.v1.Span
 	(*tidemarkpb.ShardDescriptor)(nil),     // 41: tidemark.v1.ShardDescriptor
@@ -3634,9 +3634,9 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	37, // 63: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
 	49, // 64: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
 	19, // 65: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	38, // 66: tidemark.directory.v1.AgentResponse.unexposed_shards:type_name -> tidemark.directory.v1.UnexposedShard
-	40, // 67: tidemark.directory.v1.UnexposedShard.span:type_name -> tidemark.v1.Span
-	40, // 68: tidemark.directory.v1.UnexposedShard.home_span:type_name -> tidemark.v1.Span
+	38, // 66: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
+	40, // 67: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
+	40, // 68: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
 	69, // [69:69] is the sub-list for method output_type
 	69, // [69:69] is the sub-list for method input_type
 	69, // [69:69] is the sub-list for extension type_name

@@ -3104,9 +3104,9 @@ func (m *AgentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnexposedShards) > 0 {
-		for iNdEx := len(m.UnexposedShards) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UnexposedShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.ShardExposures) > 0 {
+		for iNdEx := len(m.ShardExposures) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ShardExposures[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3217,7 +3217,7 @@ func (m *Absence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UnexposedShard) MarshalVT() (dAtA []byte, err error) {
+func (m *ShardExposure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3230,12 +3230,12 @@ func (m *UnexposedShard) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UnexposedShard) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShardExposure) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UnexposedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShardExposure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3247,14 +3247,14 @@ func (m *UnexposedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.GcThreshold != 0 {
+	if m.Timestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GcThreshold))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
 		i--
 		dAtA[i] = 0x19
 	}
-	if m.HomeSpan != nil {
-		if vtmsg, ok := interface{}(m.HomeSpan).(interface {
+	if m.ExposedSpan != nil {
+		if vtmsg, ok := interface{}(m.ExposedSpan).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -3264,7 +3264,7 @@ func (m *UnexposedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.HomeSpan)
+			encoded, err := proto.Marshal(m.ExposedSpan)
 			if err != nil {
 				return 0, err
 			}
@@ -4510,8 +4510,8 @@ func (m *AgentResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.UnexposedShards) > 0 {
-		for _, e := range m.UnexposedShards {
+	if len(m.ShardExposures) > 0 {
+		for _, e := range m.ShardExposures {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4536,7 +4536,7 @@ func (m *Absence) SizeVT() (n int) {
 	return n
 }
 
-func (m *UnexposedShard) SizeVT() (n int) {
+func (m *ShardExposure) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4552,17 +4552,17 @@ func (m *UnexposedShard) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HomeSpan != nil {
-		if size, ok := interface{}(m.HomeSpan).(interface {
+	if m.ExposedSpan != nil {
+		if size, ok := interface{}(m.ExposedSpan).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.HomeSpan)
+			l = proto.Size(m.ExposedSpan)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.GcThreshold != 0 {
+	if m.Timestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -11766,7 +11766,7 @@ func (m *AgentResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnexposedShards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardExposures", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11793,8 +11793,8 @@ func (m *AgentResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.UnexposedShards = append(m.UnexposedShards, &UnexposedShard{})
-			if err := m.UnexposedShards[len(m.UnexposedShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.ShardExposures = append(m.ShardExposures, &ShardExposure{})
+			if err := m.ShardExposures[len(m.ShardExposures)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11900,7 +11900,7 @@ func (m *Absence) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UnexposedShard) UnmarshalVT(dAtA []byte) error {
+func (m *ShardExposure) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11923,10 +11923,10 @@ func (m *UnexposedShard) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UnexposedShard: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardExposure: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnexposedShard: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardExposure: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11975,7 +11975,7 @@ func (m *UnexposedShard) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeSpan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposedSpan", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12002,30 +12002,30 @@ func (m *UnexposedShard) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.HomeSpan == nil {
-				m.HomeSpan = &tidemarkpb.Span{}
+			if m.ExposedSpan == nil {
+				m.ExposedSpan = &tidemarkpb.Span{}
 			}
-			if unmarshal, ok := interface{}(m.HomeSpan).(interface {
+			if unmarshal, ok := interface{}(m.ExposedSpan).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.HomeSpan); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ExposedSpan); err != nil {
 					return err
 				}
 			}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
 			}
-			m.GcThreshold = 0
+			m.Timestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GcThreshold = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -19292,7 +19292,7 @@ func (m *AgentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnexposedShards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardExposures", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -19319,8 +19319,8 @@ func (m *AgentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.UnexposedShards = append(m.UnexposedShards, &UnexposedShard{})
-			if err := m.UnexposedShards[len(m.UnexposedShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.ShardExposures = append(m.ShardExposures, &ShardExposure{})
+			if err := m.ShardExposures[len(m.ShardExposures)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19426,7 +19426,7 @@ func (m *Absence) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UnexposedShard) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ShardExposure) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -19449,10 +19449,10 @@ func (m *UnexposedShard) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UnexposedShard: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardExposure: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnexposedShard: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardExposure: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -19501,7 +19501,7 @@ func (m *UnexposedShard) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeSpan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposedSpan", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -19528,30 +19528,30 @@ func (m *UnexposedShard) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.HomeSpan == nil {
-				m.HomeSpan = &tidemarkpb.Span{}
+			if m.ExposedSpan == nil {
+				m.ExposedSpan = &tidemarkpb.Span{}
 			}
-			if unmarshal, ok := interface{}(m.HomeSpan).(interface {
+			if unmarshal, ok := interface{}(m.ExposedSpan).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.HomeSpan); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ExposedSpan); err != nil {
 					return err
 				}
 			}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
 			}
-			m.GcThreshold = 0
+			m.Timestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GcThreshold = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

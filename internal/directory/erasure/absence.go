@@ -19,37 +19,57 @@ import (
 // maxUnexposedRunCount bounds the lagging spans that absent nodes add to the cluster record, which every node receives.
 const maxUnexposedRunCount = 1024
 
-// DescribeUnexposedShard returns nil if one of absences may hold rows of the shard with state, other than as a replica of a home
-// shard. No node was behind the watermarks cluster when it last reported. The shard may have lost entries through recoveryTimestamp.
-func DescribeUnexposedShard(state *shard.State, absences []*directorypb.Absence, cluster watermark.Map,
-	recoveryTimestamp hlc.Timestamp,
-) *directorypb.UnexposedShard {
-	span, lowest := state.Descriptor.GetKeySpan(), hlc.MaxTimestamp
-	for _, absence := range absences {
-		reached := max(min(hlc.Timestamp(absence.Watermark), cluster.GetLowestIn(span)), 1)
-		if reached <= recoveryTimestamp || state.IsExposedTo(identity.NodeID(absence.NodeId), reached) {
-			return nil
-		}
-		lowest = min(lowest, reached)
-	}
-	return &directorypb.UnexposedShard{
-		Span: pb.NewSpan(span), HomeSpan: pb.NewSpan(state.GetHomeSpan(lowest)), GcThreshold: uint64(state.GCThreshold),
-	}
+// ExposureQuery asks what some absent nodes can hold.
+type ExposureQuery struct {
+	Absences []*directorypb.Absence
+	// No node was behind the watermarks Cluster when it last reported.
+	Cluster watermark.Map
+	// A shard whose GC threshold is below ErasureTarget counts as exposed, so that it delays no other.
+	ErasureTarget hlc.Timestamp
+	// The shards may have lost entries through RecoveryTimestamp.
+	RecoveryTimestamp hlc.Timestamp
 }
 
-// ComputeAbsentWatermarks returns watermarks for the files of the absent nodes. They are zero for a key in none of shards.
-func ComputeAbsentWatermarks(shards []*directorypb.UnexposedShard) watermark.Map {
-	var spans, unreachedSpans []keyspan.Span
-	for _, unexposed := range shards {
-		spans = append(spans, unexposed.Span.GetKeySpan())
-	}
-	spans = keyspan.Merge(spans)
-	marks := watermark.MakeUnlimited()
-	for _, unexposed := range shards {
-		if spans[findSpan(spans, unexposed.Span.GetStart())].ContainsSpan(unexposed.HomeSpan.GetKeySpan()) {
-			unreachedSpans = append(unreachedSpans, unexposed.Span.GetKeySpan())
-			marks.Base = min(marks.Base, hlc.Timestamp(unexposed.GcThreshold))
+// DescribeShard answers the query for the shard with state.
+func (query *ExposureQuery) DescribeShard(state *shard.State) *directorypb.ShardExposure {
+	span, logWatermark := state.Descriptor.GetKeySpan(), hlc.MaxTimestamp
+	for _, absence := range query.Absences {
+		reached := max(min(hlc.Timestamp(absence.Watermark), query.Cluster.GetLowestIn(span)), 1)
+		if reached <= query.RecoveryTimestamp || state.IsExposedTo(identity.NodeID(absence.NodeId), reached) {
+			logWatermark = min(logWatermark, hlc.Timestamp(absence.Watermark))
 		}
+	}
+	exposure := &directorypb.ShardExposure{Span: pb.NewSpan(span), Timestamp: uint64(state.HighestTimestamp)}
+	switch {
+	case logWatermark <= query.RecoveryTimestamp:
+		exposure.ExposedSpan = pb.NewSpan(keyspan.Span{})
+	case logWatermark != hlc.MaxTimestamp || state.GCThreshold < query.ErasureTarget:
+		exposure.ExposedSpan = pb.NewSpan(state.GetLoggedSpan(logWatermark))
+	default:
+		exposure.Timestamp = uint64(state.GCThreshold)
+	}
+	return exposure
+}
+
+// ComputeAbsentWatermarks returns watermarks for the files of the absent nodes. They are zero unless shards cover all keys,
+// because any shard can have logged any key.
+func ComputeAbsentWatermarks(shards []*directorypb.ShardExposure) watermark.Map {
+	var spans, exposedSpans, unreachedSpans []keyspan.Span
+	marks := watermark.MakeUnlimited()
+	for _, exposure := range shards {
+		spans, marks.Base = append(spans, exposure.Span.GetKeySpan()), min(marks.Base, hlc.Timestamp(exposure.Timestamp))
+		if exposure.ExposedSpan != nil {
+			exposedSpans = append(exposedSpans, exposure.ExposedSpan.GetKeySpan())
+		}
+	}
+	exposedSpans = keyspan.Merge(exposedSpans)
+	for _, span := range spans {
+		if index := findSpan(exposedSpans, span.Start); index == len(exposedSpans) || !exposedSpans[index].Overlaps(span) {
+			unreachedSpans = append(unreachedSpans, span)
+		}
+	}
+	if covered := keyspan.Merge(spans); len(covered) == 0 || !covered[0].ContainsSpan(keyspan.Span{}) {
+		return watermark.Map{}
 	}
 	if len(unreachedSpans) == 0 || marks.Base == 0 {
 		return watermark.Map{}
@@ -67,7 +87,7 @@ func ComputeAbsentWatermarks(shards []*directorypb.UnexposedShard) watermark.Map
 	return marks
 }
 
-// findSpan returns the index of the one of spans, which are sorted and disjoint, that contains key.
+// findSpan returns the index of the first of spans, which are sorted and disjoint, that ends after key.
 func findSpan(spans []keyspan.Span, key []byte) int {
 	return sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(key) })
 }

@@ -85,13 +85,13 @@ func (service *Service) hasShardWithout(sortedNodeIDs []identity.NodeID) bool {
 	})
 }
 
-// collectAbsentWatermarks asks each of nodeIDs once. The shards of a node that does not answer count as exposed.
+// collectAbsentWatermarks asks each of nodeIDs once. The result is zero unless a leader of each shard answers.
 func (service *Service) collectAbsentWatermarks(nodeIDs []identity.NodeID, absences []*directorypb.Absence, done func(watermark.Map)) {
 	options, remainingCount := &service.options, len(nodeIDs)
-	var shards []*directorypb.UnexposedShard
+	var shards []*directorypb.ShardExposure
 	for _, id := range nodeIDs {
 		options.CallAgent(id, &directorypb.AgentRequest{Absences: absences}, absencePollTimeout, func(response *directorypb.AgentResponse) {
-			shards, remainingCount = append(shards, response.UnexposedShards...), remainingCount-1
+			shards, remainingCount = append(shards, response.ShardExposures...), remainingCount-1
 			if remainingCount > 0 {
 				return
 			}
