@@ -66,7 +66,8 @@ type monitor struct {
 	// routeVersion and sweptVersion are the route versions at the last pass and the last sweep.
 	routeVersion, sweptVersion uint64
 	// retryCounts holds the retries of each route since the last sweep, less those that recoveries allow.
-	retryCounts map[*pb.Route]int
+	retryCounts    map[*pb.Route]int
+	leaderSearches leaderSearches
 	// leaderChecks holds the results of checkLeader for one connection in one sweep, by the route of the attempt.
 	leaderChecks map[*pb.Route]error
 	prober       routing.Prober
@@ -79,7 +80,7 @@ type monitor struct {
 func newMonitor(client *Client) *monitor {
 	return &monitor{
 		client: client, wake: make(chan struct{}, 1),
-		stalls:         map[stall]keyspan.Span{},
+		stalls: map[stall]keyspan.Span{}, leaderSearches: leaderSearches{},
 		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{}, leaderChecks: map[*pb.Route]error{},
 	}
 }
@@ -167,6 +168,7 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 	if version != monitor.routeVersion {
 		monitor.routeVersion, checkedCount = version, 0
 	}
+	monitor.leaderSearches.recordFailures(arrived, now)
 	calls := append(monitor.delayed, arrived...)
 	nextTime = now + routing.SweepInterval
 	keptCount := 0
@@ -177,7 +179,15 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 		}
 		isDue, hasRecovered := call.attemptTime <= now, monitor.retryCounts[failedRoute] < 0
 		if isDue && isRouteFailure {
-			if isDue = monitor.retryCounts[failedRoute] < retriesPerSweep; isDue {
+			isDue = monitor.retryCounts[failedRoute] < retriesPerSweep
+			if isDue && !hasRecovered && isLeaderless(call) {
+				retryTime := monitor.leaderSearches.reserveRetry(call, now)
+				isDue = retryTime <= now
+				if !isDue {
+					nextTime = min(nextTime, retryTime)
+				}
+			}
+			if isDue {
 				monitor.retryCounts[failedRoute]++
 			}
 		}

@@ -129,3 +129,27 @@ func TestReadOutlastsFrequentLeaderChanges(t *testing.T) {
 		require.Greater(t, longestAttempt, 2*time.Second)
 	})
 }
+
+func TestLeaderlessShardGetsOneRetryAtATime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const callCount, outage = 200, 5 * time.Second
+		cluster := startVirtualCluster(t, acknowledgeWrite)
+		cluster.electLeader(0)
+		client := cluster.dial(t, Options{})
+		var results []<-chan error
+		for range callCount {
+			results = append(results, startPut(t.Context(), client))
+		}
+		time.Sleep(outage)
+		cluster.electLeader(3)
+		electionTime := time.Now()
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+		require.LessOrEqual(t, time.Since(electionTime), maxSearchBackoff+routing.SweepInterval)
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		t.Log("retries:", cluster.followerRefusalCount-callCount)
+		require.Less(t, cluster.followerRefusalCount-callCount, 150)
+	})
+}

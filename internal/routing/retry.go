@@ -66,6 +66,9 @@ func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID
 // PreferLeader lets the next attempt go to the hinted leader, even if the last one failed there.
 func (retry *Retry) PreferLeader() { retry.node = 0 }
 
+// SetRotation selects the voter that SelectNode tries next, modulo the number of replicas.
+func (retry *Retry) SetRotation(rotation uint32) { retry.rotation = rotation }
+
 // GetRoute returns the route of the last attempt.
 func (retry *Retry) GetRoute() *pb.Route { return retry.route }
 

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// Two retries of a search are minSearchBackoff plus a searchBackoffDivisor-th of its age apart, and at most maxSearchBackoff.
+const (
+	minSearchBackoff, maxSearchBackoff = 5 * time.Millisecond, routing.StallTimeout
+	searchBackoffDivisor               = 16
+)
+
+// leaderSearch lets one call at a time retry on a shard without a leader. The route that it finds releases the others.
+type leaderSearch struct {
+	// sentCall is in flight, or nil. The next retry follows at nextTime in either case.
+	sentCall            *call
+	startTime, nextTime time.Duration
+}
+
+// leaderSearches is indexed by the route under which the calls have failed.
+type leaderSearches map[*pb.Route]*leaderSearch
+
+// isLeaderless reports whether the last attempt of delayed failed for lack of a leader.
+func isLeaderless(delayed *call) bool {
+	route := delayed.retry.GetRoute()
+	return route != nil && (route.LeaderNodeId == 0 || delayed.retry.GetLastFailure().GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER)
+}
+
+// reserveRetry returns now if delayed must be dispatched, and otherwise the time of the next retry.
+func (searches leaderSearches) reserveRetry(delayed *call, now time.Duration) time.Duration {
+	search := searches[delayed.retry.GetRoute()]
+	if search == nil {
+		search = &leaderSearch{startTime: now}
+		searches[delayed.retry.GetRoute()] = search
+	} else if now < search.nextTime {
+		return search.nextTime
+	}
+	search.sentCall, search.nextTime = delayed, now+routing.StallTimeout
+	delayed.retry.SetRotation(rand.Uint32()) // Calls with equally many attempts would all ask the same voter.
+	return now
+}
+
+// recordFailures starts the backoff of each search whose call is in failedCalls, and forgets the unused searches.
+func (searches leaderSearches) recordFailures(failedCalls []*call, now time.Duration) {
+	maps.DeleteFunc(searches, func(_ *pb.Route, search *leaderSearch) bool { return now-search.nextTime > routing.MaxBackoff })
+	for _, failed := range failedCalls {
+		if search := searches[failed.retry.GetRoute()]; search != nil && search.sentCall == failed {
+			backoff := min(minSearchBackoff+(now-search.startTime)/searchBackoffDivisor, maxSearchBackoff)
+			search.sentCall, search.nextTime = nil, now+routing.AddJitter(backoff, rand.Float64())
+		}
+	}
+}
