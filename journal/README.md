@@ -47,6 +47,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The wait after a leader fails](failover-time.md)
 - [One failure detector per pair of nodes](failure-detector.md)
 - [Degraded nodes](degraded-nodes.md)
+- [Leadership by capacity and latency](leader-share.md)
 - [Relays around a failed link](relays.md)
 
 ## Restarts, old disks and splits

@@ -226,7 +226,7 @@ type NodeInfo struct {
 	IsDraining  bool   `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	LeaderCount uint32 `protobuf:"varint,10,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	StoredBytes uint64 `protobuf:"varint,11,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// Requests per second on the shards that the node leads.
+	// The sum of request_rate over the shards that the node leads.
 	RequestRate        float64 `protobuf:"fixed64,12,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	DiskAvailableBytes uint64  `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	// The free space above the reserve, which new replicas may use.
@@ -589,7 +589,7 @@ type ShardInfo struct {
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The size of the leader's replica.
 	StoredBytes uint64 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// Requests per second.
+	// Requests per second. One with many rows or bytes counts as several.
 	RequestRate float64 `protobuf:"fixed64,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	// The shard is taking over the next one, or giving its keys to the previous one.
 	IsMerging bool `protobuf:"varint,4,opt,name=is_merging,json=isMerging,proto3" json:"is_merging,omitempty"`

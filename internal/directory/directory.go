@@ -132,7 +132,7 @@ func Open(options Options) (*Directory, error) {
 		GetPhysicalTime: options.Clock.GetPhysicalTime, GetClusterVersion: directory.GetClusterVersion,
 		NodeID: options.NodeID, SplitBytes: options.Tuning.SplitBytes, DisableBalancing: options.Tuning.DisableBalancing,
 		Clock: options.Loop, Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
-		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader,
+		CallAgent: directory.callAgent, IsDedicatedLeader: directory.isDedicatedLeader, Capacity: options.Tuning.Capacity,
 		GetLayout: func() placement.Layout { return directory.catalog.GetLayout() },
 		CallService: func(request *directorypb.ServiceRequest, done func(*directorypb.ServiceResponse)) {
 			directory.callService(request, callTimeout, done)
@@ -361,7 +361,8 @@ func (directory *Directory) applyClusterState() {
 	directory.restorePin()
 	directory.options.Store.Scheduler.SetClusterVersion(directory.GetClusterVersion())
 	directory.options.Store.Erasure.SetReportedErasedThrough(directory.catalog.GetCluster().GetWatermarkMap().Base)
-	directory.options.Liveness.SetDraining(directory.isDraining || !catalog.IsActive(directory.GetNode(directory.options.NodeID)))
+	isDraining := directory.isDraining && !directory.balancer.IsEvacuating() // The restriction transfers without regard to load.
+	directory.options.Liveness.SetDraining(isDraining || !catalog.IsActive(directory.GetNode(directory.options.NodeID)))
 }
 
 func (directory *Directory) checkMembership() error {

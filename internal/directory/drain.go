@@ -56,8 +56,13 @@ func (directory *Directory) handleDrain(request *pb.DrainNodeRequest, done func(
 func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 	options := &directory.options
 	if force {
-		directory.setDraining(true)
-		directory.waitForDrain(options.Loop.GetMonotonicTime()+drainTimeout, done)
+		deadline := options.Loop.GetMonotonicTime() + drainTimeout
+		directory.isDraining, directory.changes.isDrainAccepted = true, true
+		directory.balancer.Evacuate(func() {
+			directory.applyClusterState()
+			directory.reporter.requestReport() // The service then knows that the next restart is planned.
+			directory.waitForDrain(deadline, done)
+		})
 		return
 	}
 	// Summaries show the flag before this node asks for its peers', so that of two concurrent drains
@@ -132,7 +137,7 @@ func (directory *Directory) waitForDrain(deadline time.Duration, done func(*pb.E
 		})
 	})
 	switch {
-	case len(remaining) == 0:
+	case len(remaining) == 0 && !directory.balancer.IsEvacuating():
 		done(nil)
 	case options.Loop.GetMonotonicTime() >= deadline:
 		done(newUnavailableError("node %d still leads %d shards after %v, such as shard %d", options.NodeID, len(remaining), drainTimeout, remaining[0].Descriptor.Id))

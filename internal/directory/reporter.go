@@ -121,6 +121,7 @@ func (directory *Directory) Sync(done func(*pb.Error)) {
 
 func (directory *Directory) observeLocalRoute(route *pb.Route) {
 	directory.publishRoute(route)
+	directory.balancer.ObserveLeadership(route.Shard.GetShardID(), identity.NodeID(route.LeaderNodeId) == directory.options.NodeID)
 	if identity.NodeID(route.LeaderNodeId) == directory.options.NodeID && !placement.IsChanging(route.Shard) {
 		directory.reporter.requestReport()
 	}
@@ -180,7 +181,7 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 	report := &directorypb.Report{
 		Summary: reporter.makeNodeSummary(totals), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
-		PeerIds: reporter.lastListing.GetPeerIds(), Erasure: reporter.erasure.GetReport(),
+		Erasure:    reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
@@ -191,10 +192,7 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
 	options, report := &reporter.options, reporter.makeNodeReport(reporter.sumReplicas(replicas))
-	report.Usages, report.PeerIds, reporter.lastListing = reporter.meter.TakeChanges(replicas), nil, report
-	for _, peer := range listPeers(replicas, options.NodeID) {
-		report.PeerIds = append(report.PeerIds, uint32(peer))
-	}
+	report.Usages, reporter.lastListing = reporter.meter.TakeChanges(replicas), report
 	for _, replica := range replicas {
 		descriptor := replica.Descriptor
 		if !replica.IsLeader && replica.Leader != 0 {
@@ -243,6 +241,7 @@ func (directory *Directory) makeNodeSummary(totals *directorypb.NodeSummary) *di
 		DiskSpareBytes: options.Store.Disk.GetUnreservedBytes(),
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
+		Capacity: float32(options.Tuning.Capacity), LeaderCapacity: float32(options.Liveness.GetLoad(options.NodeID).Capacity),
 	}
 }
 

@@ -18,8 +18,10 @@ const (
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have
-// the same values.
+// the same values, apart from Capacity.
 type Tuning struct {
+	// Capacity is the node's rate of work, in the same unit on all nodes. Its shares of replicas and leaderships follow it.
+	Capacity float64
 	// RepairDelay is how long a node is unreachable before its replicas are rebuilt elsewhere.
 	RepairDelay time.Duration
 	// SplitBytes is the size above which a shard splits.
@@ -43,6 +45,7 @@ func (tuning Tuning) GetMaxVersion() uint32 {
 }
 
 func (tuning Tuning) applyDefaults() Tuning {
+	tuning.Capacity = cmp.Or(tuning.Capacity, 1)
 	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
 	tuning.BusyRequestRate = cmp.Or(tuning.BusyRequestRate, defaultBusyRequestRate)
 	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)

@@ -7,34 +7,49 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// Each node measures the latencies of its loop, its disk and its network, and sends them with its heartbeats.
-// What quorumSize nodes reach is the common value: its cause is the load or the hosts, and a new leader would be
-// as slow. A node far above the common value is degraded, and restricts itself. Timeouts grow with the common value.
-// See journal/degraded-nodes.md.
+// Each node measures its latencies, sends them with its heartbeats, and compares each with its median peer's.
+// The result is its leader share: the fraction of its capacity that it offers for leaderships.
+//
+//	latency            share                     also
+//	normal             rises to 1 in Probation
+//	above slowLimit    falls to 0 in shedTime
+//	above faultLimit   0 at once                 the node is degraded, and restricts itself
+//
+// A share that reaches 0 stays there for a probation. See journal/leader-share.md.
 
+// The signals index latencies.
 const (
-	// quorumSize is a majority of one shard's voters.
-	quorumSize = 3
-	// A latency is tolerated up to toleranceFactor times the common value, plus latencyMargin.
-	toleranceFactor = 3
-	latencyMargin   = 20 * time.Millisecond
-	// Probation is how long a node must be healthy before it gets leaderships back. It doubles with each
-	// relapse up to maxProbation, because a node may be slow only while it leads.
-	Probation    = 10 * time.Second
-	maxProbation = 16 * Probation
-	// maxStall bounds the timeout, and the tolerated delay of a disk.
-	maxStall = 10 * time.Second
+	signalLoop = iota
+	signalDisk
+	signalRoundTrip
+	signalLoss
+	signalCount
 )
 
-// latencies has one element for each of slowRestrictions.
-type latencies [len(slowRestrictions)]time.Duration
+type latencies [signalCount]time.Duration
 
-// slowRestrictions are the symptoms of sustained latencies, and stalledRestrictions those of a current one.
-// The peers detect a stalled loop.
+// signalSymptoms names the restriction of a node that each signal degrades.
+var signalSymptoms = [signalCount]Restriction{RestrictionSlowLoop, RestrictionSlowDisk, RestrictionSlowNetwork, RestrictionSlowNetwork}
+
+// latencyLimit is a multiple of a reference latency, plus a margin.
+type latencyLimit struct {
+	factor float64
+	margin time.Duration
+}
+
+func (limit latencyLimit) isExceeded(latency, reference time.Duration) bool {
+	return latency > time.Duration(limit.factor*float64(reference))+limit.margin
+}
+
 var (
-	slowRestrictions    = [...]Restriction{RestrictionSlowLoop, RestrictionSlowDisk, RestrictionSlowNetwork}
-	stalledRestrictions = [...]Restriction{0, RestrictionDiskStalled, RestrictionSlowNetwork}
+	slowLimit  = latencyLimit{2, 3 * time.Millisecond}
+	faultLimit = latencyLimit{3, 20 * time.Millisecond}
+	// recoveryLimit replaces slowLimit for a node without a share, because leaderships would raise its latency again.
+	recoveryLimit = latencyLimit{1.25, 2 * time.Millisecond}
 )
+
+// shedTime is long enough for a node that only has too many leaderships to recover before it has none.
+const shedTime = 4 * time.Second
 
 // healthReport is what a node tells its peers about itself.
 type healthReport struct {
@@ -43,6 +58,11 @@ type healthReport struct {
 	current, recent latencies
 	// downCount is the number of its peers that are down.
 	downCount uint16
+	// shedShare is 1 minus the leader share, so that a node without a report has a full share.
+	shedShare float64
+	// usedCores is the recent CPU usage of its process.
+	usedCores float64
+	load      Load
 }
 
 // health is the own node's state.
@@ -51,62 +71,45 @@ type health struct {
 	loop, disk estimator
 	// stalledTickCount is the number of ticks for which a stalled round trip still restricts the node.
 	stalledTickCount int
-	// medianRoundTrip is that of the last tick.
-	medianRoundTrip time.Duration
-	// symptoms stay set until recoveryTime, a monotonic time that is probation after they were last observed.
-	symptoms                Restriction
-	recoveryTime, probation time.Duration
+	cpuTime          time.Duration
+	// busyEndTime is the uptime until which the estimate of the loop includes a time of excess load.
+	busyEndTime time.Duration
+	probation   probation
+	// symptoms stay set until the uptime symptomsEndTime.
+	symptoms        Restriction
+	symptomsEndTime time.Duration
 }
-
-// GetTimeout returns the current silence after which a peer is down. It is at least Timeout.
-func (monitor *Monitor) GetTimeout() time.Duration { return monitor.stats.Timeout }
-
-// GetRoundTrip returns the recent time in which this node's loop gets answers from half of its live peers.
-func (monitor *Monitor) GetRoundTrip() time.Duration { return monitor.stats.RoundTrip }
 
 // IsDegraded reports whether node, which may be the own node, is much slower than its peers or on probation for that.
 func (monitor *Monitor) IsDegraded(node identity.NodeID) bool {
 	return monitor.GetRestrictions(node)&RestrictionsDegraded != 0
 }
 
-// IsStable reports whether node can lead, and has been live for Probation. A peer that came up
-// soon after this node, as when a whole cluster starts, waits only as long as it was late.
-func (monitor *Monitor) IsStable(node identity.NodeID) bool {
-	state := monitor.peers[node]
-	return monitor.CanLead(node) && (state == nil || monitor.getUptime()-state.upTime >= min(Probation, state.upTime))
+// IsSlow reports whether node is degraded, or has given up its whole leader share. No commit should wait for it.
+func (monitor *Monitor) IsSlow(node identity.NodeID) bool {
+	return monitor.IsDegraded(node) || monitor.getReport(node).isSlow()
 }
 
-// IsDelayed reports whether the round trip to node has just exceeded the timeout, or node has just confirmed that
-// it is slow. Its followers then replace it, because its own transfers would wait in the same queue. In case they cannot,
-// it holds for at most three times Timeout per Probation.
-func (monitor *Monitor) IsDelayed(node identity.NodeID) bool {
-	state := monitor.peers[node]
-	return state != nil && state.delayedTime != 0 && monitor.getUptime()-state.delayedTime < Timeout
-}
+func (report *healthReport) isSlow() bool { return report.shedShare == 1 }
 
-func (monitor *Monitor) publishDelays() {
-	for _, state := range monitor.sortedPeers {
-		roundTrip, now := state.roundTrip.current-state.report.stall-monitor.health.report.stall, monitor.getUptime()
-		isDeclared := state.restrictions&RestrictionSlowNetwork != 0
-		if isDeclared && (state.slowTime == 0 || now-state.slowTime > Probation) {
-			state.slowTime = now
-		}
-		isObserved := roundTrip > max(monitor.stats.Timeout, toleranceFactor*monitor.health.medianRoundTrip) &&
-			(state.delayedTime == 0 || now-state.delayedTime > Probation)
-		// The other followers hear the declaration within Timeout.
-		if state.isLive && (isObserved || isDeclared && now-state.slowTime < Timeout) {
-			if state.delayedTime = now; !isDeclared { // A declared symptom has its own probation.
-				state.upTime = now
-			}
-			monitor.publishEvent(state.node, EventDelayed)
-		}
+// GetLeaderShare returns the fraction of its capacity with which node should lead. It is zero for a node that cannot lead,
+// is slow or keeps failing. Such a node still leads a shard that no other can.
+func (monitor *Monitor) GetLeaderShare(node identity.NodeID) float64 {
+	if state := monitor.peers[node]; !monitor.CanLead(node) || state != nil && monitor.getUptime() < state.failures.probationEndTime {
+		return 0
 	}
+	return 1 - monitor.getReport(node).shedShare
 }
 
-// IsBetterConnected reports whether node can lead, and fewer of its peers are down than of this node's.
-func (monitor *Monitor) IsBetterConnected(node identity.NodeID) bool {
-	state := monitor.peers[node]
-	return state != nil && monitor.CanLead(node) && state.report.downCount < monitor.health.report.downCount
+// getReport returns an empty report for an unwatched node.
+func (monitor *Monitor) getReport(node identity.NodeID) *healthReport {
+	if node == monitor.options.NodeID {
+		return &monitor.health.report
+	}
+	if state := monitor.peers[node]; state != nil {
+		return &state.report
+	}
+	return &healthReport{}
 }
 
 func (monitor *Monitor) getUptime() time.Duration {
@@ -119,113 +122,94 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	if monitor.options.GetSyncDelay != nil {
 		health.disk.addSample(monitor.options.GetSyncDelay())
 	}
+	health.loop.addSample(stall)
 	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
 	report.downCount = uint16(len(monitor.peers) - monitor.GetStats().LiveCount)
-	health.loop.addSample(stall)
-	network := monitor.estimateNetwork()
-	monitor.stats.RoundTrip, health.medianRoundTrip = network.sustained, network.current
+	monitor.sampleLoad(HeartbeatInterval + stall)
+	own := [signalCount]estimate{health.loop.estimate, health.disk.estimate, monitor.estimateRoundTrip(), monitor.estimateLossDelay()}
+	commonStall := monitor.updateTimeout(own[signalRoundTrip])
 
-	// A node that does not stall keeps a short timeout, so that a majority of such nodes replaces a leader that does.
-	commonStall := monitor.findCommonValue(report.stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })
-	monitor.stats.Timeout = max(Timeout, 2*HeartbeatInterval+toleranceFactor*max(min(report.stall, commonStall), network.recent))
-
-	var slow, stalled Restriction
-	for index, own := range [...]estimate{health.loop.estimate, health.disk.estimate, network} {
-		// The other latencies include the wait for this loop, and a round trip also that for a peer's.
-		var ownWait, peerWait time.Duration
-		if slowRestrictions[index] != RestrictionSlowLoop {
-			ownWait, peerWait = report.stall, commonStall
-		}
-		report.current[index], report.recent[index] = own.current, max(0, own.recent-peerWait)
-		commonRecent := monitor.findCommonLatency(func(report *healthReport) time.Duration { return report.recent[index] })
-		commonCurrent := monitor.findCommonLatency(func(report *healthReport) time.Duration { return report.current[index] })
-		if slow == 0 && own.sustained-ownWait-peerWait > toleranceFactor*commonRecent+latencyMargin {
-			slow = slowRestrictions[index]
-		}
-		// What makes no progress counts as soon as a silent loop would.
-		toleratedLatency := max(Timeout-HeartbeatInterval, toleranceFactor*max(commonCurrent, commonRecent, peerWait))
-		if stalledRestrictions[index] == RestrictionDiskStalled {
-			toleratedLatency = min(toleratedLatency, maxStall) // Several hung disks must not excuse each other.
-		}
-		if own.current-ownWait > toleratedLatency {
-			stalled |= stalledRestrictions[index]
-		}
+	// A sync includes the wait for this loop, and a round trip also that for a peer's.
+	ownWait := report.stall
+	if monitor.getUptime() < health.busyEndTime { // The balancer corrects that, and any other node would be as slow with this load.
+		own[signalLoop].sustained, ownWait = 0, 2*ownWait
 	}
-	// Under loss, long round trips alternate with short ones. The symptom lasts until a sustained one can follow.
-	if stalled&RestrictionSlowNetwork != 0 {
-		health.stalledTickCount = ticksPerPeriod * sustainedPeriodCount
+	own[signalDisk].sustained -= ownWait
+	own[signalRoundTrip].sustained -= ownWait + commonStall
+	own[signalRoundTrip].recent = max(0, own[signalRoundTrip].recent-commonStall)
+	var symptom Restriction
+	isSlow, limit := false, slowLimit
+	if report.isSlow() {
+		limit = recoveryLimit
 	}
-	if health.stalledTickCount > 0 {
-		health.stalledTickCount--
-		stalled |= RestrictionSlowNetwork
+	for signal, latency := range own {
+		report.current[signal], report.recent[signal] = latency.current, latency.recent
+		reference := monitor.findReferenceLatency(signal)
+		if symptom == 0 && faultLimit.isExceeded(latency.sustained, reference) {
+			symptom = signalSymptoms[signal]
+		}
+		isSlow = isSlow || limit.isExceeded(latency.sustained, reference)
 	}
-	monitor.updateProbation(slow)
-	return health.symptoms | stalled
+	monitor.updateShare(isSlow, symptom)
+	return health.symptoms | monitor.detectStalls(commonStall)
 }
 
-func (monitor *Monitor) findCommonLatency(getValue func(*healthReport) time.Duration) time.Duration {
-	return monitor.findCommonValue(getValue(&monitor.health.report), func(state *peer) (time.Duration, bool) {
-		return getValue(&state.report), state.isLive
-	})
+// findReferenceLatency returns the upper median of the recent latencies of this node and its live peers.
+func (monitor *Monitor) findReferenceLatency(signal int) time.Duration {
+	getLatency := func(state *peer) (time.Duration, bool) { return state.report.recent[signal], state.isLive }
+	if signal == signalDisk { // An idle disk has no latency, and the median disk may be idle.
+		return monitor.findCommonValue(monitor.health.report.recent[signal], getLatency)
+	}
+	return monitor.findMedian(monitor.health.report.recent[signal], getLatency)
 }
 
-func decayStall(stall time.Duration) time.Duration {
-	return stall - stall/(Probation/HeartbeatInterval)
-}
-
-// estimateNetwork samples each peer's round trip, and returns the lower median of the live peers. A slow peer
-// therefore raises only its own result.
-func (monitor *Monitor) estimateNetwork() estimate {
-	now := monitor.getActiveTime()
-	for _, state := range monitor.sortedPeers {
-		state.report.stall = decayStall(state.report.stall)
-		if state.isLive {
-			// Each side holds a confirmation for up to one interval. One that is older is lost or still under way.
-			// The limit keeps a silence from raising the timeout that ends it without bound.
-			state.roundTrip.addSample(max(state.roundTripSample, min(now-state.confirmedAt-2*HeartbeatInterval, Timeout)))
-		}
-		state.roundTripSample = 0
+func (monitor *Monitor) updateShare(isSlow bool, symptom Restriction) {
+	health, report, now := &monitor.health, &monitor.health.report, monitor.getUptime()
+	wasSlow := report.isSlow()
+	switch {
+	case symptom != 0:
+		report.shedShare = 1
+	case isSlow:
+		report.shedShare = min(1, report.shedShare+float64(HeartbeatInterval)/float64(shedTime))
+	case now >= health.probation.endTime:
+		report.shedShare = max(0, report.shedShare-float64(HeartbeatInterval)/float64(Probation))
+	case monitor.areMostNodesSlow():
+		health.probation.endTime, health.symptomsEndTime = now, now
 	}
-	findMedian := func(getValue func(estimate) time.Duration) time.Duration {
-		values := monitor.sortValues(0, func(state *peer) (time.Duration, bool) { return getValue(state.roundTrip.estimate), state.isLive })
-		return values[len(values)/2]
+	if isSlow && wasSlow {
+		health.probation.extend(now)
+	} else if isSlow && report.isSlow() {
+		health.probation.begin(now)
 	}
-	return estimate{
-		current:   findMedian(func(peer estimate) time.Duration { return peer.current }),
-		sustained: findMedian(func(peer estimate) time.Duration { return peer.sustained }),
-		recent:    findMedian(func(peer estimate) time.Duration { return peer.recent }),
-	}
-}
-
-func (monitor *Monitor) updateProbation(observed Restriction) {
-	health, now := &monitor.health, monitor.options.Loop.GetMonotonicTime()
-	if observed != 0 {
+	if symptom != 0 {
 		if health.symptoms == 0 {
-			if now-health.recoveryTime > maxProbation {
-				health.probation = 0
-			}
-			health.probation = min(max(2*health.probation, Probation), maxProbation)
 			monitor.stats.DemotionCount++
 		}
-		health.symptoms, health.recoveryTime = observed, now+health.probation
-		return
+		health.symptoms, health.symptomsEndTime = symptom, health.probation.endTime
+	} else if now >= health.symptomsEndTime {
+		health.symptoms = 0
 	}
-	degradedCount := 1
-	for _, state := range monitor.sortedPeers {
-		if state.isLive && state.restrictions&RestrictionsDegraded != 0 {
-			degradedCount++
-		}
-	}
-	// Probation never excludes a majority of a shard's voters.
-	if health.symptoms != 0 && (now >= health.recoveryTime || degradedCount >= quorumSize) {
-		health.symptoms, health.recoveryTime = 0, now
+	if wasSlow != report.isSlow() {
+		monitor.options.Logger.Info("leader share changed", "is_slow", report.isSlow(), "loop_delay", health.loop.sustained,
+			"sync_delay", health.disk.sustained, "round_trip", monitor.stats.RoundTrip, "loss_delay", report.recent[signalLoss])
 	}
 }
 
-// findCommonValue returns the highest value that quorumSize nodes reach, or half of fewer nodes.
-func (monitor *Monitor) findCommonValue(own time.Duration, getValue func(*peer) (value time.Duration, isValid bool)) time.Duration {
+// areMostNodesSlow reports whether at least half of the live peers are slow.
+func (monitor *Monitor) areMostNodesSlow() bool {
+	slowCount := 0
+	for _, state := range monitor.sortedPeers {
+		if state.isLive && monitor.IsSlow(state.node) {
+			slowCount++
+		}
+	}
+	return slowCount > 0 && 2*slowCount >= monitor.GetStats().LiveCount
+}
+
+// findMedian returns the upper median of own and the peers' valid values.
+func (monitor *Monitor) findMedian(own time.Duration, getValue func(*peer) (value time.Duration, isValid bool)) time.Duration {
 	values := monitor.sortValues(own, getValue)
-	return values[len(values)-min(quorumSize, (len(values)+1)/2)]
+	return values[len(values)/2]
 }
 
 // sortValues returns own and the peers' valid values. The result is valid until the next call.

@@ -39,7 +39,7 @@ func slowDown(world *simenv.World, nodes []*testNode, id identity.NodeID, sympto
 }
 
 func runSymptoms(t *testing.T, check func(t *testing.T, world *simenv.World, nodes []*testNode, symptom Restriction)) {
-	for _, symptom := range slowRestrictions {
+	for _, symptom := range signalSymptoms[:signalLoss] {
 		t.Run(symptom.ListNames()[0], func(t *testing.T) {
 			runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) { check(t, world, nodes, symptom) })
 		})
@@ -61,7 +61,7 @@ func TestTwoSlowNodesAreDegradedUntilTheyHaveStayedHealthy(t *testing.T) {
 			world.RunFor(probation - time.Second)
 			require.True(t, nodes[5].IsDegraded(1) && !nodes[5].CanLead(1))
 			world.RunFor(5 * time.Second)
-			require.True(t, nodes[5].IsStable(1) && nodes[5].IsStable(2))
+			require.True(t, nodes[5].GetLeaderShare(1) > 0 && nodes[5].GetLeaderShare(2) > 0)
 		}
 	})
 }
@@ -115,5 +115,58 @@ func TestSilenceDoesNotOutrunARaisedTimeout(t *testing.T) {
 		world.Partition([]identity.NodeID{1}, []identity.NodeID{2, 3, 4, 5})
 		world.RunFor(4 * time.Second)
 		require.Zero(t, nodes[1].GetStats().LiveCount)
+	})
+}
+
+func TestOnlyARepeatedUnplannedFailureStartsAProbation(t *testing.T) {
+	for _, failure := range []string{"pause", "crash", "drain"} {
+		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+			for count := range 2 {
+				nodes[2].SetDraining(failure == "drain")
+				world.RunFor(10 * time.Millisecond)
+				nodes[2].process.Pause()
+				world.RunFor(3 * time.Second)
+				if failure == "pause" {
+					nodes[2].process.Resume()
+				} else {
+					nodes[2].process.Kill()
+					nodes[2] = startNode(world, 2, 5)
+				}
+				world.RunFor(time.Second)
+				require.Equal(t, count == 0 || failure == "drain", nodes[1].GetLeaderShare(2) == 1, "%s %d", failure, count)
+			}
+			world.RunFor(Probation)
+			require.Equal(t, 1.0, nodes[1].GetLeaderShare(2))
+		})
+	}
+}
+
+func TestNodeThatIsBusyWithInheritedLoadKeepsItsShare(t *testing.T) {
+	for requestRate, expectedShare := range map[float64]float64{900: 0, 1500: 1} {
+		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+			for _, node := range nodes[2:] {
+				node.SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: 1000, Capacity: 1} })
+			}
+			nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 3, RequestRate: requestRate, Capacity: 1} })
+			nodes[1].process.ConsumeCPU(time.Minute)
+			nodes[1].process.SetCycleLatency(simenv.Latency{Min: 30 * time.Millisecond, Max: 40 * time.Millisecond})
+			world.RunFor(10 * time.Second)
+			require.Equal(t, expectedShare, nodes[2].GetLeaderShare(1))
+		})
+	}
+}
+
+func TestMildlySlowNodeLosesItsShareGraduallyAndIsNotDegraded(t *testing.T) {
+	runSeeds(t, 9, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[1:5] {
+			node.process.SetCycleLatency(simenv.Latency{Min: 5 * time.Millisecond, Max: 10 * time.Millisecond})
+		}
+		world.RunFor(3500 * time.Millisecond)
+		require.InDelta(t, 0.5, nodes[9].GetLeaderShare(1), 0.2)
+		world.RunFor(3 * time.Second)
+		for id := identity.NodeID(1); id <= 9; id++ {
+			require.Equal(t, id < 5, nodes[9].IsSlow(id), "node %d", id)
+			require.True(t, nodes[9].CanLead(id), "node %d", id)
+		}
 	})
 }

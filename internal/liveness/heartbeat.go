@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (restrictions Restriction) ListNames() (names []string) {
 }
 
 // heartbeatBytes is the size of a heartbeat without unreachedNodes.
-const heartbeatBytes = 102
+const heartbeatBytes = 106
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -52,26 +53,43 @@ type heartbeat struct {
 	echoTime, holdDelay time.Duration
 	// silence is holdDelay without the time for which the sender was paused.
 	silence time.Duration
-	report  healthReport
+	// lossDelay is the sender's estimate for its packets to the recipient.
+	lossDelay time.Duration
+	report    healthReport
 	// unreachedNodes are the sender's peers that are down, or have just come up.
 	unreachedNodes []identity.NodeID
 }
 
+// listFields returns the fields that follow wallTime, in their encoded order.
+func (message *heartbeat) listFields() (times [4]*time.Duration, delays [10]*time.Duration, numbers [5]*float64) {
+	report, current, recent := &message.report, &message.report.current, &message.report.recent
+	times = [...]*time.Duration{&message.sendTime, &message.echoTime, &message.holdDelay, &message.silence}
+	delays = [...]*time.Duration{
+		&message.lossDelay, &report.stall,
+		&current[0], &current[1], &current[2], &current[3], &recent[0], &recent[1], &recent[2], &recent[3],
+	}
+	load := &report.load
+	return times, delays, [...]*float64{&report.shedShare, &report.usedCores, &load.LeaderCount, &load.RequestRate, &load.Capacity}
+}
+
 func (message heartbeat) appendEncoded(buffer []byte) []byte {
-	report := &message.report
 	var flags byte
 	if message.isPeriodic {
 		flags = 1
 	}
 	buffer = append(buffer, flags, byte(message.restrictions))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
-	for _, value := range [...]time.Duration{
-		message.sendTime, message.echoTime, message.holdDelay, message.silence,
-		report.stall, report.current[0], report.current[1], report.current[2], report.recent[0], report.recent[1], report.recent[2],
-	} {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
+	times, delays, numbers := message.listFields()
+	for _, field := range times {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(*field))
 	}
-	buffer = binary.LittleEndian.AppendUint16(buffer, report.downCount)
+	for _, field := range delays {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(min(max(field.Microseconds(), 0), math.MaxUint32)))
+	}
+	for _, field := range numbers {
+		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(*field)))
+	}
+	buffer = binary.LittleEndian.AppendUint16(buffer, message.report.downCount)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(message.unreachedNodes)))
 	for _, node := range message.unreachedNodes {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(node))
@@ -83,28 +101,27 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 	if len(payload) < heartbeatBytes {
 		return heartbeat{}, false
 	}
-	readDuration := func(offset int) time.Duration { return time.Duration(binary.LittleEndian.Uint64(payload[offset:])) }
 	message := heartbeat{
-		isPeriodic:   payload[0]&1 != 0,
-		restrictions: Restriction(payload[1]),
-		wallTime:     hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
-		sendTime:     readDuration(10),
-		echoTime:     readDuration(18),
-		holdDelay:    readDuration(26),
-		silence:      readDuration(34),
-		report: healthReport{
-			stall:     readDuration(42),
-			current:   latencies{readDuration(50), readDuration(58), readDuration(66)},
-			recent:    latencies{readDuration(74), readDuration(82), readDuration(90)},
-			downCount: binary.LittleEndian.Uint16(payload[98:]),
-		},
+		isPeriodic: payload[0]&1 != 0, restrictions: Restriction(payload[1]), wallTime: hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
 	}
-	endOffset := heartbeatBytes + 4*int(binary.LittleEndian.Uint16(payload[100:]))
-	if len(payload) < endOffset {
+	payload = payload[10:]
+	times, delays, numbers := message.listFields()
+	for _, field := range times {
+		*field, payload = time.Duration(binary.LittleEndian.Uint64(payload)), payload[8:]
+	}
+	for _, field := range delays {
+		*field, payload = time.Duration(binary.LittleEndian.Uint32(payload))*time.Microsecond, payload[4:]
+	}
+	for _, field := range numbers {
+		*field, payload = float64(math.Float32frombits(binary.LittleEndian.Uint32(payload))), payload[4:]
+	}
+	message.report.downCount = binary.LittleEndian.Uint16(payload)
+	nodeCount, nodes := int(binary.LittleEndian.Uint16(payload[2:])), payload[4:]
+	if len(nodes) < 4*nodeCount {
 		return heartbeat{}, false
 	}
-	for offset := heartbeatBytes; offset < endOffset; offset += 4 {
-		message.unreachedNodes = append(message.unreachedNodes, identity.NodeID(binary.LittleEndian.Uint32(payload[offset:])))
+	for index := range nodeCount {
+		message.unreachedNodes = append(message.unreachedNodes, identity.NodeID(binary.LittleEndian.Uint32(nodes[4*index:])))
 	}
 	return message, message.silence >= 0
 }

@@ -36,7 +36,7 @@ const (
 	EventUp          Event = iota // IsLive became true.
 	EventDown                     // IsLive became false.
 	EventRestarted                // The peer has a new boot ID, whether or not it was seen down.
-	EventEligibility              // The restrictions of a live peer, or of the own node, changed.
+	EventEligibility              // The restrictions of a live peer or of the own node changed, or IsSlow of a peer.
 	EventDelayed                  // IsDelayed became true.
 )
 
@@ -48,6 +48,8 @@ type Options struct {
 	Clock     *hlc.Clock
 	// GetSyncDelay returns the current delay of the node's disks. It may be nil.
 	GetSyncDelay func() time.Duration
+	// GetCPUTime returns the CPU time that the process has used. It may be nil.
+	GetCPUTime func() time.Duration
 	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
 	HasReplicas func() bool
 	// Logger may be nil.
@@ -72,6 +74,8 @@ type Stats struct {
 	// ClockOffset is the local wall time minus the median.
 	ClockOffset  time.Duration
 	Restrictions Restriction
+	// LeaderShare is the result of GetLeaderShare.
+	LeaderShare float64
 }
 
 // peer is the state of one watched node. Its times are active times unless noted.
@@ -94,8 +98,13 @@ type peer struct {
 	roundTripSample time.Duration
 	// delayedTime is this node's uptime at the last EventDelayed, and slowTime when it last acted on RestrictionSlowNetwork.
 	delayedTime, slowTime time.Duration
-	// upTime is this node's uptime when the peer last came up, restarted or became degraded, or zero.
-	upTime time.Duration
+	failures              failureHistory
+	// isStarting is set until a new boot is live, and isStartPlanned too if it is the first or follows a drain.
+	isStarting, isStartPlanned bool
+	// lossDelay follows the sum of loss and inboundLossDelay, which the peer measures.
+	loss             lossMeter
+	inboundLossDelay time.Duration
+	lossDelay        estimator
 	// changeTime is when isLive last changed.
 	changeTime time.Duration
 	// unreachedNodes is that of the last heartbeat.
@@ -120,6 +129,7 @@ type Monitor struct {
 	wallTimes    []hlc.Timestamp
 	durations    []time.Duration
 	links        links
+	getOwnLoad   func() Load
 }
 
 // New starts a monitor and registers it on transport.ChannelLiveness.
@@ -128,6 +138,7 @@ func New(options Options) *Monitor {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}, stats: Stats{Timeout: Timeout}}
+	monitor.getOwnLoad = func() Load { return Load{} }
 	monitor.startTime = options.Loop.GetMonotonicTime()
 	options.Transport.Register(transport.ChannelLiveness, monitor.receiveHeartbeat)
 	options.Transport.SubscribeDisconnect(monitor.handleDisconnect)
@@ -142,7 +153,7 @@ func (monitor *Monitor) Watch(node identity.NodeID) {
 	}
 	if monitor.peers[node] == nil {
 		now := monitor.getActiveTime()
-		monitor.peers[node] = &peer{node: node, isLive: true, heardAt: now, confirmedAt: now, changeTime: distantPast}
+		monitor.peers[node] = &peer{node: node, isLive: true, isStartPlanned: true, heardAt: now, confirmedAt: now, changeTime: distantPast}
 		monitor.sortPeers()
 	}
 	state := monitor.peers[node]
@@ -217,6 +228,7 @@ func (monitor *Monitor) Subscribe(callback func(identity.NodeID, Event)) {
 func (monitor *Monitor) GetStats() Stats {
 	stats := monitor.stats
 	stats.WatchedCount, stats.Restrictions = len(monitor.peers), monitor.restrictions
+	stats.LeaderShare = monitor.GetLeaderShare(monitor.options.NodeID)
 	for _, state := range monitor.sortedPeers {
 		if state.isLive {
 			stats.LiveCount++
@@ -340,12 +352,12 @@ func (monitor *Monitor) setLive(state *peer, isLive bool) {
 	}
 	state.isLive, state.changeTime = isLive, monitor.getActiveTime()
 	if isLive {
-		state.upTime = monitor.getUptime()
 		monitor.options.Logger.Info("peer is up", "peer", state.node)
 		monitor.publishEvent(state.node, EventUp)
 		return
 	}
 	monitor.stats.DownEventCount++
+	state.failures.recordFailure(monitor.getUptime())
 	monitor.options.Logger.Warn("peer is down", "peer", state.node)
 	monitor.publishEvent(state.node, EventDown)
 }
@@ -378,6 +390,7 @@ func (monitor *Monitor) sendHeartbeat(state *peer, isPeriodic bool) {
 		holdDelay:      -1,
 		silence:        -distantPast,
 		report:         monitor.health.report,
+		lossDelay:      state.loss.getDelay(),
 		unreachedNodes: monitor.links.unreachedNodes,
 	}
 	if state.hasEcho {
@@ -405,9 +418,13 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	bootID := monitor.options.Transport.GetBootID(from)
 	hasRestarted := state.bootID != 0 && state.bootID != bootID
 	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
-	haveRestrictionsChanged := state.restrictions != message.restrictions
+	hasEligibilityChanged := state.restrictions != message.restrictions || state.report.isSlow() != message.report.isSlow()
+	if hasRestarted {
+		state.isStarting, state.isStartPlanned = true, state.isStartPlanned || state.restrictions&RestrictionDraining != 0
+	}
+	wasLive, hadOutage := state.isLive && !hasRestarted, monitor.HasOutage(from)
 	state.bootID, state.restrictions = bootID, message.restrictions
-	state.report, state.unreachedNodes = message.report, message.unreachedNodes
+	state.report, state.unreachedNodes, state.inboundLossDelay = message.report, message.unreachedNodes, message.lossDelay
 	state.heardAt, state.confirmedAt = now, max(state.confirmedAt, now-message.silence)
 	state.hasEcho, state.echoTime, state.arrivalTime = true, message.sendTime, arrivalTime
 	monitor.estimateClock(state, message, arrivalTime)
@@ -415,21 +432,24 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 		monitor.sendHeartbeat(state, false)
 	}
 
-	if hasRestarted || haveRestrictionsChanged && message.restrictions&RestrictionsDegraded != 0 {
-		state.upTime = monitor.getUptime()
-	}
 	if hasRestarted {
 		state.roundTrip = estimator{}
 		monitor.publishEvent(from, EventRestarted)
 	}
 	switch timeout := monitor.stats.Timeout; {
 	case !state.isLive:
-		monitor.setLive(state, message.silence < timeout-latencyMargin)
-	case message.holdDelay >= 0 && now-state.confirmedAt >= timeout-latencyMargin:
+		monitor.setLive(state, message.silence < timeout-faultLimit.margin)
+	case message.holdDelay >= 0 && now-state.confirmedAt >= timeout-faultLimit.margin:
 		// The peer has just declared this node down.
 		monitor.setLive(state, false)
-	case haveRestrictionsChanged:
+	case hasEligibilityChanged:
 		monitor.publishEvent(from, EventEligibility)
+	}
+	if state.isLive {
+		if !wasLive && !state.isStartPlanned {
+			state.failures.recordRecovery(monitor.getUptime(), !state.isStarting && !hadOutage)
+		}
+		state.isStarting, state.isStartPlanned = false, false
 	}
 }
 

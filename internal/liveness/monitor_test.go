@@ -31,6 +31,7 @@ func startNode(world *simenv.World, id identity.NodeID, watchedCount int) *testN
 	clock := hlc.NewClock(node.process, maxOffset)
 	node.Monitor = New(Options{
 		NodeID: id, Loop: node.process, Transport: node.process.NewTransport(id, "", clock), Clock: clock,
+		GetCPUTime:   node.process.GetCPUTime,
 		GetSyncDelay: func() time.Duration { return node.syncDelay },
 	})
 	node.Subscribe(func(peer identity.NodeID, event Event) { node.events = append(node.events, peerEvent{peer, event}) })
@@ -143,12 +144,12 @@ func TestTimeoutGrowsOnlyWhileThreeNodesStall(t *testing.T) {
 		}
 		stallNode(1)
 		require.True(t, stallNode(2))
-		require.False(t, nodes[5].IsStable(2))
+		require.Zero(t, nodes[5].GetLeaderShare(2))
 		require.True(t, stallNode(3))
 		require.False(t, stallNode(2))
 		require.Equal(t, Timeout, nodes[5].GetStats().Timeout, "a node that does not stall")
 		world.RunFor(3 * Probation)
-		require.True(t, nodes[5].IsStable(2))
+		require.Equal(t, 1.0, nodes[5].GetLeaderShare(2))
 		require.True(t, stallNode(2))
 	})
 }

@@ -67,6 +67,8 @@ type Config struct {
 	Witness   raftlog.Witness
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// GetCPUTime returns the CPU time that the process has used. It may be nil.
+	GetCPUTime func() time.Duration
 	// OnFailure runs on the loop after an error that the node must not survive, such as a failed fsync.
 	OnFailure func(error)
 }
@@ -100,6 +102,7 @@ func Start(config Config) (*Node, error) {
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
+		GetCPUTime:   config.GetCPUTime,
 		HasReplicas:  func() bool { return node.Store.HasReplicas() },
 
 		ReplicationFactor: config.Identity.ReplicationFactor,

@@ -9,8 +9,8 @@ import (
 )
 
 // Leader load is balanced between pairs of nodes: one offers leaderships, and the other accepts
-// those that leave it less loaded than the first. Each transfer lowers the sum of the squares of
-// the loads, and both sides use their own current load, so stale figures cause no oscillation.
+// those that leave it less utilized than the first. Each transfer lowers the higher of the two
+// utilizations, and both sides use their own current load, so stale figures cause no oscillation.
 const (
 	// idleShardWeight is the request rate that a leadership counts as, so that idle shards spread too.
 	idleShardWeight = 2
@@ -21,7 +21,7 @@ const (
 	leaderMargin = 0.04
 	// urgentLeaderGap, times the mean, is a difference that is corrected without waiting.
 	urgentLeaderGap = 0.4
-	// maxTransferCount bounds the transfers that one node offers at a time.
+	// maxTransferCount bounds the transfers that a node with capacity offers at a time.
 	maxTransferCount = 64
 )
 
@@ -42,9 +42,11 @@ const (
 // LeaderLoad is the work of one node as a leader.
 type LeaderLoad struct {
 	LeaderCount, RequestRate float64
+	// Capacity has the same unit on all nodes. A node with none should lead nothing.
+	Capacity float64
 }
 
-// GetWeight returns the quantity that is balanced.
+// GetWeight returns the request rate, including that which each leadership counts as.
 func (load LeaderLoad) GetWeight() float64 {
 	return load.RequestRate + idleShardWeight*load.LeaderCount
 }
@@ -55,21 +57,51 @@ func (load *LeaderLoad) Add(shardCount, requestRate float64) {
 	load.RequestRate += shardCount * requestRate
 }
 
+// AddLoad adds the load and the capacity of another node.
+func (load *LeaderLoad) AddLoad(other LeaderLoad) {
+	load.LeaderCount += other.LeaderCount
+	load.RequestRate += other.RequestRate
+	load.Capacity += other.Capacity
+}
+
+// GetUtilization returns the quantity that is balanced. It is infinite without capacity.
+func (load LeaderLoad) GetUtilization() float64 {
+	if load.Capacity == 0 {
+		return math.Inf(1)
+	}
+	return load.GetWeight() / load.Capacity
+}
+
+func (load LeaderLoad) getUtilizationWith(requestRate float64) float64 {
+	load.Add(1, requestRate)
+	return load.GetUtilization()
+}
+
+// ScaleTo returns the load that gives a node with capacity the same utilization. A load without capacity keeps its weight.
+func (load LeaderLoad) ScaleTo(capacity float64) LeaderLoad {
+	factor := capacity / cmp.Or(load.Capacity, capacity)
+	return LeaderLoad{LeaderCount: factor * load.LeaderCount, RequestRate: factor * load.RequestRate, Capacity: capacity}
+}
+
 // ShouldTransfer reports whether a leadership with requestRate should go from source to target. preference is from CellIndex.GetPreference.
 func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64, preference int) bool {
-	// The square root covers the sampling error of low rates.
-	weight, margin := requestRate+idleShardWeight, max(leaderMargin*mean.GetWeight(), math.Sqrt(source.RequestRate))
-	highLoad, newTargetLoad := highLeaderLoad*mean.GetWeight(), target.GetWeight()+weight
-	isUneven := source.GetWeight() > highLoad || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
-	if preference < 0 { // Only an overloaded node gives a leadership away from its cell, so none returns at once.
-		isUneven = source.GetWeight() > highLoad+margin
+	if source.Capacity == 0 || target.Capacity == 0 {
+		return target.Capacity > 0
 	}
-	return isUneven && newTargetLoad+margin < source.GetWeight() || preference > 0 && newTargetLoad <= highLoad
+	meanUtilization, sourceUtilization, newUtilization := mean.GetUtilization(), source.GetUtilization(), target.getUtilizationWith(requestRate)
+	// The square root covers the sampling error of low rates.
+	margin := max(leaderMargin*meanUtilization, math.Sqrt(max(source.RequestRate, 0))/source.Capacity)
+	highUtilization := highLeaderLoad * meanUtilization
+	isUneven := sourceUtilization > highUtilization || target.GetUtilization() < lowLeaderLoad*meanUtilization
+	if preference < 0 { // Only an overloaded node gives a leadership away from its cell, so none returns at once.
+		isUneven = sourceUtilization > highUtilization+margin
+	}
+	return isUneven && newUtilization+margin < sourceUtilization || preference > 0 && newUtilization <= highUtilization
 }
 
 // IsUrgentTransfer reports whether two loads are too far apart to be a fluctuation.
 func IsUrgentTransfer(source, target, mean LeaderLoad) bool {
-	return source.GetWeight()-target.GetWeight() > urgentLeaderGap*mean.GetWeight()
+	return source.GetUtilization()-target.GetUtilization() > urgentLeaderGap*mean.GetUtilization()
 }
 
 // Leadership is a shard that a node leads and could transfer.
@@ -87,6 +119,7 @@ type Transfer struct {
 	ShardID     identity.ShardID
 	RequestRate float64
 	Target      identity.NodeID
+	Preference  int
 }
 
 // PlanTransfers offers the busiest leaderships first, each to its preferred, then least loaded, candidate.
@@ -100,7 +133,11 @@ func PlanTransfers(own, mean LeaderLoad, peerLoads map[identity.NodeID]LeaderLoa
 		for _, candidate := range leadership.Candidates {
 			load, isKnown := peerLoads[candidate]
 			preference := leadership.GetPreference(candidate)
-			isBetter := cmp.Or(targetPreference-preference, cmp.Compare(load.GetWeight(), peerLoads[target].GetWeight())) < 0
+			if own.Capacity == 0 { // Its two cell mates could not take its whole load.
+				preference = 0
+			}
+			isBetter := cmp.Or(targetPreference-preference,
+				cmp.Compare(load.getUtilizationWith(leadership.RequestRate), peerLoads[target].getUtilizationWith(leadership.RequestRate))) < 0
 			if isKnown && (target == 0 || isBetter) && ShouldTransfer(own, load, mean, leadership.RequestRate, preference) {
 				target, targetPreference = candidate, preference
 			}
@@ -112,8 +149,8 @@ func PlanTransfers(own, mean LeaderLoad, peerLoads map[identity.NodeID]LeaderLoa
 		own.Add(-1, leadership.RequestRate)
 		load.Add(1, leadership.RequestRate)
 		peerLoads[target] = load
-		transfers = append(transfers, Transfer{ShardID: leadership.ShardID, RequestRate: leadership.RequestRate, Target: target})
-		if len(transfers) == maxTransferCount {
+		transfers = append(transfers, Transfer{leadership.ShardID, leadership.RequestRate, target, targetPreference})
+		if len(transfers) == maxTransferCount && own.Capacity > 0 {
 			break
 		}
 	}

@@ -15,9 +15,9 @@ func balanceLeaders(t *testing.T, cluster *modelCluster) float64 {
 	for range 200 {
 		loads := map[identity.NodeID]LeaderLoad{}
 		leaderships := map[identity.NodeID][]Leadership{}
-		var mean LeaderLoad
+		mean := LeaderLoad{Capacity: 1}
 		for _, node := range cluster.nodes {
-			loads[node.ID] = LeaderLoad{}
+			loads[node.ID] = LeaderLoad{Capacity: 1}
 		}
 		for _, shard := range cluster.shards {
 			load := loads[shard.Leader]
@@ -61,8 +61,8 @@ func TestTransfersSpreadIdleShards(t *testing.T) {
 }
 
 func TestOnlyShardIsNotTransferred(t *testing.T) {
-	source, mean := LeaderLoad{LeaderCount: 1, RequestRate: 1000}, LeaderLoad{LeaderCount: 0.2, RequestRate: 200}
-	require.False(t, ShouldTransfer(source, LeaderLoad{}, mean, 1000, 0))
+	source, mean := LeaderLoad{LeaderCount: 1, RequestRate: 1000, Capacity: 1}, LeaderLoad{LeaderCount: 0.2, RequestRate: 200, Capacity: 1}
+	require.False(t, ShouldTransfer(source, LeaderLoad{Capacity: 1}, mean, 1000, 0))
 	require.True(t, IsHotShard(1000, mean))
 	require.False(t, IsHotShard(125, mean))
 	require.False(t, IsHotShard(10, LeaderLoad{RequestRate: 2}), "a nearly idle cluster does not split")

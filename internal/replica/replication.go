@@ -35,7 +35,7 @@ func (leadership *leadership) countVoters(isLeading bool) {
 func (leadership *leadership) chooseNeighbors() (isChanged bool) {
 	replica, preferred := leadership.replica, leadership.preferredFollowers[:0]
 	for _, follower := range leadership.followers {
-		if follower.Sets != raft.Learner && replica.isLive(follower.ID) && !replica.host.Liveness.IsDegraded(follower.ID.GetNode()) {
+		if follower.Sets != raft.Learner && replica.isLive(follower.ID) && !replica.host.Liveness.IsSlow(follower.ID.GetNode()) {
 			preferred = append(preferred, follower)
 		}
 	}

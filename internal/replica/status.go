@@ -41,6 +41,8 @@ type FollowerStatus struct {
 	IsLive, IsVerified bool
 	// HasFault is set if its node lacks the replica, or has a full or stalled disk.
 	HasFault bool
+	// CanSucceed is set if the leader would start a transfer to it.
+	CanSucceed bool
 }
 
 // GetStatus returns the replica's current status.
@@ -60,8 +62,10 @@ func (replica *Replica) GetStatus() Status {
 		for _, follower := range replica.leadership.followers {
 			isStalled := replica.host.Liveness.GetRestrictions(follower.ID.GetNode())&liveness.RestrictionDiskStalled != 0
 			hasFault := follower.isMissing || follower.diskFlags&flagNoWrites != 0 || isStalled
-			status.Followers = append(status.Followers,
-				FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified, hasFault})
+			status.Followers = append(status.Followers, FollowerStatus{
+				follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified, hasFault,
+				replica.leadership.canSucceed(follower) && !follower.isLagging,
+			})
 		}
 	}
 	return status

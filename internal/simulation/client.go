@@ -104,6 +104,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 		}
 		target.onStop = append(target.onStop, func() { fail(true) })
 		responseCount := 0
+		target.requestCount++
 		process.Post(func() {
 			cluster.recordCutoffDeadline(request)
 			cluster.serveThroughGate(target, received, func(response *pb.Response) {
@@ -114,7 +115,11 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 					return
 				}
 				cluster.world.Trace(uint64(response.SizeVT()) ^ response.Write.GetCommitTimestamp())
-				cluster.world.Schedule(client.drawLatency(), func() {
+				delay := client.drawLatency()
+				if response.Write != nil {
+					delay += process.ConsumeCPU(cluster.requestCost)
+				}
+				cluster.world.Schedule(delay, func() {
 					timer.Cancel()
 					finish(response)
 				})

@@ -19,7 +19,10 @@ var timedSeedCount = flag.Uint64("timed-seeds", 3, "the number of seeds of each 
 // timedLoad sends puts to every shard at a fixed rate, with the Go client's backoffs, and records their latencies.
 type timedLoad struct {
 	*scenario
-	clients []*client
+	profile loadProfile
+	// pendingCounts holds the unfinished puts of each list of latencies.
+	pendingCounts map[*[]time.Duration]int
+	clients       []*client
 	// latencies receives those of the puts that start while it is set.
 	latencies *[]time.Duration
 	isStopped bool
@@ -27,14 +30,34 @@ type timedLoad struct {
 	healthy, degraded []time.Duration
 }
 
+// loadProfile configures a timedLoad. Each put takes applyCost of CPU time on every running node.
+type loadProfile struct {
+	clientCount, shardCount, keyCount   int
+	putInterval, requestCost, applyCost time.Duration
+	// warmUpTime lets the measured request rates converge.
+	warmUpTime time.Duration
+	capacities []float64
+}
+
+var lightProfile = loadProfile{clientCount: 1, shardCount: 10, keyCount: 10, putInterval: 4 * time.Millisecond}
+
 func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
+	profile := lightProfile
+	profile.clientCount = clientCount
+	runLoadProfile(t, profile, script)
+}
+
+func runLoadProfile(t *testing.T, profile loadProfile, script func(*timedLoad)) {
 	t.Parallel()
-	configure := func(parameters *parameters) { parameters.shardCount, parameters.isBalancing = 10, true }
+	configure := func(parameters *parameters) {
+		parameters.shardCount, parameters.keyCount, parameters.isBalancing = profile.shardCount, profile.keyCount, true
+		parameters.requestCost, parameters.capacities = profile.requestCost, profile.capacities
+	}
 	for seed := range *timedSeedCount {
 		t.Log("seed", seed)
 		runScript(t, seed, configure, func(scenario *scenario) {
-			load := &timedLoad{scenario: scenario, latencies: new([]time.Duration)}
-			for range clientCount {
+			load := &timedLoad{scenario: scenario, profile: profile, latencies: new([]time.Duration), pendingCounts: map[*[]time.Duration]int{}}
+			for range profile.clientCount {
 				client := scenario.newClient(true, 12*time.Second)
 				client.backoffFactor, client.pathDelays = 1, map[identity.NodeID]time.Duration{}
 				load.clients = append(load.clients, client)
@@ -43,6 +66,9 @@ func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 				return !slices.ContainsFunc(scenario.machines, func(machine *machine) bool { return machine.countDataLeaderships() == 0 })
 			}, 10*time.Second))
 			load.sendPuts()
+			if profile.warmUpTime > 0 {
+				load.warmUp()
+			}
 			scenario.runFor(drawDuration(scenario.random, time.Second, 2*time.Second))
 			script(load)
 			load.isStopped = true
@@ -62,11 +88,18 @@ func (load *timedLoad) sendPuts() {
 	if load.isStopped {
 		return
 	}
-	load.world.Schedule(drawInterval(load.random, 4*time.Millisecond), load.sendPuts)
+	load.world.Schedule(drawInterval(load.random, load.profile.putInterval), load.sendPuts)
+	for _, machine := range load.machines {
+		if machine.process != nil && (!machine.process.IsPaused() || machine.process.IsBusy()) {
+			machine.process.ConsumeCPU(load.profile.applyCost)
+		}
+	}
 	latencies, startTime := load.latencies, load.getTime()
+	load.pendingCounts[latencies]++
 	put := load.makePut(load.random.IntN(load.keyCount))
 	drawElement(load.random, load.clients...).runWrite(put, cutoffFromClient, func(failure *pb.Error) {
 		require.Nil(load.t, failure)
+		load.pendingCounts[latencies]--
 		*latencies = append(*latencies, load.getTime()-startTime)
 	})
 }
@@ -78,7 +111,7 @@ func (load *timedLoad) measureFor(duration time.Duration) (waitForLatencies func
 	load.runFor(duration)
 	load.latencies = new([]time.Duration)
 	return func() []time.Duration {
-		require.True(load.t, load.runUntil(func() bool { return load.history.activeCount == 0 }, time.Minute), load.failure)
+		require.True(load.t, load.runUntil(func() bool { return load.pendingCounts[latencies] == 0 }, time.Minute), load.failure)
 		return *latencies
 	}
 }
@@ -124,7 +157,7 @@ func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 					observer := load.machines[order[founderCount-1]].node.Liveness
 					for index, machineIndex := range order {
 						machine, isFaulty := load.machines[machineIndex], index < len(selected)
-						require.Equal(t, isFaulty, !observer.IsStable(machine.id), "node %d is demoted", machine.id)
+						require.Equal(t, isFaulty, observer.GetLeaderShare(machine.id) == 0, "node %d is demoted", machine.id)
 						require.Equal(t, isFaulty, machine.countDataLeaderships() == 0, "node %d leads no shard", machine.id)
 					}
 					for _, repair := range repairs {

@@ -45,12 +45,14 @@ type shardUsage struct {
 	reported *directorypb.ShardUsage
 }
 
-// Meter measures the request rates of the shards that the node leads.
+// Meter measures the weighted request rates of the shards that the node leads.
 type Meter struct {
 	clock  env.Clock
 	shards map[identity.ShardID]*shardUsage
 	// load is the sum over shards.
 	load placement.LeaderLoad
+	// intakeRate is the request rate of the leaderships that were accepted since the last measurement.
+	intakeRate float64
 	// expected lists the shards with isExpected, so that load is summed in a repeatable order.
 	expected []identity.ShardID
 }
@@ -91,7 +93,7 @@ func (meter *Meter) expectMerge(targetID identity.ShardID, sourceRate float64) {
 // Measure samples the leaders among replicas, and forgets the other shards unless their leadership is expected.
 func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 	now := meter.clock.GetMonotonicTime()
-	meter.load = placement.LeaderLoad{}
+	meter.load, meter.intakeRate = placement.LeaderLoad{}, 0
 	previous := meter.shards
 	meter.shards = make(map[identity.ShardID]*shardUsage, len(previous))
 	for _, replica := range replicas {
@@ -102,14 +104,17 @@ func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 		usage := previous[shardID]
 		if usage == nil {
 			usage = &shardUsage{}
-		} else if elapsed := now - usage.measuredTime; !usage.isExpected && elapsed > 0 && replica.RequestCount >= usage.requestCount {
+		} else if usage.sampleCount == 0 && now-usage.measuredTime < promptRunInterval { // The sample would be too short.
+			meter.put(shardID, usage)
+			continue
+		} else if elapsed := now - usage.measuredTime; !usage.isExpected && elapsed > 0 && replica.WeightedRequestCount >= usage.requestCount {
 			usage.sampleCount = min(usage.sampleCount+1, rateSampleCount)
-			sample := float64(replica.RequestCount-usage.requestCount) / elapsed.Seconds()
+			sample := float64(replica.WeightedRequestCount-usage.requestCount) / elapsed.Seconds()
 			usage.requestRate += (sample - usage.requestRate) / float64(usage.sampleCount)
 			usage.peakRate = max(usage.requestRate, usage.peakRate*math.Exp2(-elapsed.Seconds()/peakHalfLife.Seconds()))
 			usage.totalSampleCount, usage.lastSample = usage.totalSampleCount+1, sample
 		}
-		usage.requestCount, usage.measuredTime, usage.isExpected = replica.RequestCount, now, false
+		usage.requestCount, usage.measuredTime, usage.isExpected = replica.WeightedRequestCount, now, false
 		meter.put(shardID, usage)
 	}
 	expected := meter.expected
@@ -117,6 +122,20 @@ func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 	for _, shardID := range expected {
 		if usage := previous[shardID]; usage != nil && usage.isExpected && now < usage.measuredTime+arrivalTimeout {
 			meter.put(shardID, usage)
+		}
+	}
+}
+
+// updateLeaderships forgets the lost leaderships among replicas, and gives new ones guessedRate until their first measurement.
+func (meter *Meter) updateLeaderships(replicas []store.ReplicaInfo, guessedRate float64) {
+	for _, replica := range replicas {
+		shardID := replica.Descriptor.GetShardID()
+		if usage := meter.shards[shardID]; replica.IsLeader && usage == nil {
+			meter.put(shardID, &shardUsage{
+				requestRate: guessedRate, requestCount: replica.WeightedRequestCount, measuredTime: meter.clock.GetMonotonicTime(),
+			})
+		} else if !replica.IsLeader && usage != nil && !usage.isExpected {
+			meter.remove(shardID)
 		}
 	}
 }
@@ -139,6 +158,7 @@ func (meter *Meter) remove(shardID identity.ShardID) {
 
 // expectLeadership counts a leadership that a peer is about to transfer.
 func (meter *Meter) expectLeadership(shardID identity.ShardID, requestRate float64) {
+	meter.intakeRate += requestRate
 	meter.put(shardID, &shardUsage{
 		requestRate: requestRate, sampleCount: inheritedSampleCount, measuredTime: meter.clock.GetMonotonicTime(), isExpected: true,
 	})

@@ -21,6 +21,7 @@ import (
 type Store interface {
 	ListReplicas() []store.ReplicaInfo
 	GetRequestSampler(id identity.ShardID) *requestsample.Sampler
+	GetWeightedRequestCount(id identity.ShardID) uint64
 	FindSplitKey(id identity.ShardID, done func(key []byte))
 	GetLoadSplitKey(id identity.ShardID) []byte
 	DescribeReplica(id identity.ShardID) store.ReplicaInfo
@@ -32,6 +33,8 @@ type Store interface {
 // Options configures a Balancer.
 type Options struct {
 	NodeID identity.NodeID
+	// Capacity is the node's rate of work, in the same unit on all nodes.
+	Capacity float64
 	// SplitBytes is the size above which a shard splits.
 	SplitBytes uint64
 	// DisableBalancing turns off transfers, and the splits that only improve balance.
@@ -40,7 +43,7 @@ type Options struct {
 	// BusyRequestRate is the node's rate as a leader below which no shard splits by load.
 	BusyRequestRate float64
 
-	Clock    env.Clock
+	Clock    env.Loop
 	Liveness *liveness.Monitor
 	Store    Store
 	Merger   Merger

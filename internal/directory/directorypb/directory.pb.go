@@ -1352,7 +1352,7 @@ type NodeSummary struct {
 	LeaderCount  uint32                 `protobuf:"varint,3,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The size of the node's replicas.
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// Requests per second on the shards that the node leads.
+	// Weighted requests per second on the shards that the node leads.
 	RequestRate        float64 `protobuf:"fixed64,5,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	DiskTotalBytes     uint64  `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	DiskAvailableBytes uint64  `protobuf:"varint,7,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
@@ -1803,10 +1803,8 @@ type Report struct {
 	Descriptors []*tidemarkpb.ShardDescriptor `protobuf:"bytes,8,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	Hints       []*LeaderHint                 `protobuf:"bytes,9,rep,name=hints,proto3" json:"hints,omitempty"`
 	// The usages that changed since the previous report.
-	Usages  []*ShardUsage  `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
-	Erasure *ErasureReport `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	// The nodes that share a shard with this one.
-	PeerIds       []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	Usages        []*ShardUsage   `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
+	Erasure       *ErasureReport  `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	Watermarks    *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	Retention     *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1916,13 +1914,6 @@ func (x *Report) GetUsages() []*ShardUsage {
 func (x *Report) GetErasure() *ErasureReport {
 	if x != nil {
 		return x.Erasure
-	}
-	return nil
-}
-
-func (x *Report) GetPeerIds() []uint32 {
-	if x != nil {
-		return x.PeerIds
 	}
 	return nil
 }
@@ -2234,7 +2225,6 @@ type Feed struct {
 	HintSequence uint64        `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
 	ErasureEpoch uint64        `protobuf:"fixed64,6,opt,name=erasure_epoch,json=erasureEpoch,proto3" json:"erasure_epoch,omitempty"`
 	ClusterLoad  *ClusterLoad  `protobuf:"bytes,7,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
-	PeerLoads    []*PeerLoad   `protobuf:"bytes,8,rep,name=peer_loads,json=peerLoads,proto3" json:"peer_loads,omitempty"`
 	// Why the service cannot connect to the node's address, and whether it is trying to.
 	AddressFailure    string `protobuf:"bytes,30,opt,name=address_failure,json=addressFailure,proto3" json:"address_failure,omitempty"`
 	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
@@ -2319,13 +2309,6 @@ func (x *Feed) GetErasureEpoch() uint64 {
 func (x *Feed) GetClusterLoad() *ClusterLoad {
 	if x != nil {
 		return x.ClusterLoad
-	}
-	return nil
-}
-
-func (x *Feed) GetPeerLoads() []*PeerLoad {
-	if x != nil {
-		return x.PeerLoads
 	}
 	return nil
 }
@@ -3358,7 +3341,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xa5\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\x90\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3373,12 +3356,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05hints\x18\t \x03(\v2!.tidemark.directory.v1.LeaderHintR\x05hints\x129\n" +
 	"\x06usages\x18\n" +
 	" \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x12>\n" +
-	"\aerasure\x18\v \x01(\v2$.tidemark.directory.v1.ErasureReportR\aerasure\x12\x19\n" +
-	"\bpeer_ids\x18\f \x03(\rR\apeerIds\x12A\n" +
+	"\aerasure\x18\v \x01(\v2$.tidemark.directory.v1.ErasureReportR\aerasure\x12A\n" +
 	"\n" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
-	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretentionJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
+	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretentionJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
@@ -3400,7 +3382,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
 	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\x12#\n" +
-	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xec\x03\n" +
+	"\rmean_capacity\x18\x05 \x01(\x01R\fmeanCapacity\"\xb2\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -3409,12 +3391,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05hints\x18\x04 \x03(\v2!.tidemark.directory.v1.LeaderHintR\x05hints\x12#\n" +
 	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequence\x12#\n" +
 	"\rerasure_epoch\x18\x06 \x01(\x06R\ferasureEpoch\x12E\n" +
-	"\fcluster_load\x18\a \x01(\v2\".tidemark.directory.v1.ClusterLoadR\vclusterLoad\x12>\n" +
-	"\n" +
-	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\x12'\n" +
+	"\fcluster_load\x18\a \x01(\v2\".tidemark.directory.v1.ClusterLoadR\vclusterLoad\x12'\n" +
 	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
 	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12'\n" +
-	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b(\x10)\"z\n" +
+	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b\b\x10\tJ\x04\b(\x10)\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xe1\x06\n" +
@@ -3607,41 +3587,40 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	6,  // 36: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
 	22, // 37: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
 	28, // 38: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	27, // 39: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	8,  // 40: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	24, // 41: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 42: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	30, // 43: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	46, // 44: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	47, // 45: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	48, // 46: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	12, // 47: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	49, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	17, // 49: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	29, // 50: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	50, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	19, // 52: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	21, // 53: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 54: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 55: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	25, // 56: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	42, // 57: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	27, // 58: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	21, // 59: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	33, // 60: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	34, // 61: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	51, // 62: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	37, // 63: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
-	49, // 64: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	19, // 65: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	38, // 66: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
-	40, // 67: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
-	40, // 68: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	8,  // 39: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	24, // 40: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 41: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	30, // 42: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	46, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	47, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	48, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	12, // 46: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	49, // 47: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	17, // 48: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	29, // 49: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	50, // 50: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	19, // 51: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	21, // 52: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 53: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 54: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	25, // 55: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	42, // 56: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	27, // 57: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	21, // 58: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	33, // 59: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	34, // 60: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	51, // 61: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	37, // 62: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
+	49, // 63: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 64: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	38, // 65: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
+	40, // 66: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
+	40, // 67: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }

@@ -113,12 +113,6 @@ func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed
 		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.GetSequence(identity.ShardID(hint.ShardId))
 		cost += hintCost
 	}
-	isDedicated := service.options.IsDedicatedLeader()
-	for _, peer := range report.PeerIds {
-		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() && (!isDedicated || peer != uint32(service.options.NodeID)) {
-			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
-		}
-	}
 	return feed, cost
 }
 

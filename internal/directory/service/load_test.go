@@ -32,7 +32,7 @@ func newFleetService(process *simenv.Process) *Service {
 	transport := process.NewTransport(1, "", clock)
 	service := newService(Options{
 		Loop: process, Executor: process, Clock: clock, Store: routeStore{}, Logger: slog.New(slog.DiscardHandler),
-		RepairDelay: 5 * time.Minute, Stats: &Stats{}, IsDedicatedLeader: func() bool { return false },
+		RepairDelay: 5 * time.Minute, Stats: &Stats{},
 		PublishAddress: func(node *directorypb.NodeRecord) { transport.SetAddress(identity.NodeID(node.Id), node.Address) },
 	}, 1)
 	service.id = 1

@@ -101,6 +101,7 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsLeaving:  !catalog.IsActive(record) || mover.needsReplacement(id, len(cells) > 0 && cells[id] == nil),
 			IsFull:     mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() || summary.GetIsDiskFull(),
 			IsDegraded: summary.GetIsDegraded(), SpareBytes: summary.GetDiskSpareBytes(),
+			Capacity: float64(mover.nodes[id].summary.GetCapacity()), // A node that is down keeps its capacity.
 		}
 		switch fullTime, wasFull := mover.fullTimes[id]; {
 		case !summary.GetIsDiskFull():

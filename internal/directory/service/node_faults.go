@@ -12,7 +12,7 @@ import (
 // recoveryDivisor is the ratio of the repair delay to the time without a fault that ends a node's faultPeriod.
 const recoveryDivisor = 2
 
-// faultPeriod is a node's latest series of reports in which it was degraded or newly restarted.
+// faultPeriod is a node's latest series of reports in which it was degraded or newly restarted without a drain.
 type faultPeriod struct {
 	// lastTime is that of the latest report, and firstTime precedes it by the faulty time less the healthy time.
 	// endTime is when the series ends unless another report follows.
@@ -24,7 +24,7 @@ type faultPeriod struct {
 
 // observeFaults runs before summary replaces the node's previous one.
 func (service *Service) observeFaults(state *nodeState, summary *directorypb.NodeSummary) {
-	hasRestarted := state.summary != nil && state.summary.BootId != summary.BootId
+	hasRestarted := state.summary != nil && state.summary.BootId != summary.BootId && !state.summary.IsDraining
 	if !hasRestarted && !summary.IsDegraded {
 		return
 	}

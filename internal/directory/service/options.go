@@ -58,8 +58,6 @@ type Options struct {
 	CheckAddress func(node identity.NodeID, address string, done func(error))
 	// CallAgent sends request once. The response is never nil.
 	CallAgent func(node identity.NodeID, request *directorypb.AgentRequest, timeout time.Duration, done func(*directorypb.AgentResponse))
-	// IsDedicatedLeader reports whether the node should lead no data shard.
-	IsDedicatedLeader func() bool
 	// Restart stops the service and starts another.
 	Restart func()
 }

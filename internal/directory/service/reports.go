@@ -140,12 +140,14 @@ func (service *Service) computeClusterLoad() {
 		load.MeanLeaderCount += float64(summary.GetLeaderCount())
 		load.MeanRequestRate += summary.GetRequestRate()
 		load.MeanBytes += float64(summary.GetBytes())
+		load.MeanCapacity += float64(summary.GetLeaderCapacity())
 		if summary.GetCanLead() {
 			load.NodeCount++
 		}
 	}
 	divisor := float64(max(load.NodeCount, 1))
 	load.MeanLeaderCount, load.MeanRequestRate, load.MeanBytes = load.MeanLeaderCount/divisor, load.MeanRequestRate/divisor, load.MeanBytes/divisor
+	load.MeanCapacity /= divisor
 	service.clusterLoad = load
 }
 

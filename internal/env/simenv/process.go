@@ -19,6 +19,9 @@ var (
 	}
 )
 
+// timeSlice is that of the Linux scheduler.
+const timeSlice = 3 * time.Millisecond
+
 // Process is one boot of a node or client. It implements env.Loop and env.Executor. A restart is
 // a new Process.
 type Process struct {
@@ -44,8 +47,9 @@ type Process struct {
 	cycleEvent env.Timer
 	cycleTime  time.Duration
 	isInCycle  bool
-	// No cycle runs before the world time busyEndTime.
+	// busyEndTime is the world time until which the core has work.
 	cpuTime, busyEndTime time.Duration
+	hasWaitedForCore     bool
 	// batchInterval is zero unless the loop batches as under load. nextBatchTime is a world time.
 	batchInterval, nextBatchTime time.Duration
 
@@ -116,10 +120,12 @@ func (process *Process) SetClockOffset(offset time.Duration) { process.clockOffs
 // SetCycleLatency sets the delay before a cycle, during which its callbacks accumulate.
 func (process *Process) SetCycleLatency(latency Latency) { process.cycleLatency = latency }
 
-// ConsumeCPU delays the next cycle as if the process's only core had duration of further work. Callbacks take no time otherwise.
-func (process *Process) ConsumeCPU(duration time.Duration) {
+// ConsumeCPU queues duration of work on the process's only core, and returns the time until it is done. Callbacks take
+// no time themselves, but each cycle waits up to timeSlice for such work.
+func (process *Process) ConsumeCPU(duration time.Duration) time.Duration {
 	process.cpuTime += duration
 	process.DelayCPU(duration)
+	return process.busyEndTime - process.world.now
 }
 
 // DelayCPU postpones the work of ConsumeCPU by duration, during which the core runs another program.
@@ -127,7 +133,7 @@ func (process *Process) DelayCPU(duration time.Duration) {
 	process.busyEndTime = max(process.busyEndTime, process.world.now) + duration
 }
 
-// IsBusy reports whether ConsumeCPU or DelayCPU still delays the next cycle.
+// IsBusy reports whether ConsumeCPU or DelayCPU still occupies the core.
 func (process *Process) IsBusy() bool { return process.world.now < process.busyEndTime }
 
 // GetCPUTime returns the durations passed to ConsumeCPU, less the backlog.
@@ -245,7 +251,7 @@ func (process *Process) requestCycle(earliest time.Duration) {
 		return
 	}
 	if process.cycleEvent != nil {
-		if process.cycleTime <= earliest+process.cycleLatency.Max {
+		if process.hasWaitedForCore || process.cycleTime <= earliest+process.cycleLatency.Max {
 			return
 		}
 		process.cycleEvent.Cancel()
@@ -259,11 +265,12 @@ func (process *Process) runCycle() {
 	if process.isPaused || process.isDead {
 		return
 	}
-	if process.IsBusy() {
-		process.requestCycle(process.busyEndTime)
+	if process.IsBusy() && !process.hasWaitedForCore {
+		process.hasWaitedForCore = true
+		process.requestCycle(min(process.busyEndTime, process.world.now+timeSlice))
 		return
 	}
-	process.isInCycle = true
+	process.isInCycle, process.hasWaitedForCore = true, false
 	posted, timerLimit := process.posted, process.timers.GetSequence()
 	process.posted = nil
 	skippedPhase := process.chooseSkippedPhase()

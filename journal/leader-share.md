@@ -1,0 +1,47 @@
+# Leadership by capacity and latency
+
+## Problem
+
+A node was either healthy or [degraded](degraded-nodes.md), and all healthy nodes got equally many requests.
+
+- The limit was three times the third-worst peer plus 20 ms. On 120 machines, twelve that lost over 30% of their time served 9% of the calls.
+  A node with 3% packet loss kept leading.
+- Any node that had been down got no leadership for 10 s. A rolling restart therefore ended with all leaders on one or two nodes, and writes waited
+  1.8 to 2.3 s. After two of five nodes returned, latency stayed high for up to 29 s.
+- A node that was saturated by inherited leaderships was demoted, which saturated the rest.
+
+## Design
+
+The balancer equalizes load divided by capacity times **leader share**. Slowness, probation, a drain and the directory's dedicated leader are all
+a low capacity now. Loads and shares travel in the heartbeats; through the directory they were up to 2 s old.
+
+Replicas follow only the capacity, which is a core count. A measured rate would vary with the load and the host, and each variation would copy data.
+The bound of eight cores, and the weights of rows and bytes, are estimates that no measurement has checked.
+
+## What each part does
+
+In virtual time, five one-core nodes are 70% busy with 4,000 puts/s on 30 shards. The model charges CPU time for leading and applying, but not for a catch-up or for forwarding.
+
+| Part | Without it | With it |
+|---|---|---|
+| A node keeps the last mean load while a new directory leader has none | After two failures, the others led 5, 11 and 14 shards for 4 s | Even after 0.6 s |
+| A node that reaches all peers need not wait for the 2 s that confirm a link | First transfer 2.3 s after a partition | 0.4 s |
+| Only runs with a feasible transfer count towards its delay | Sampling noise moved 2 of 10 leaderships in 20 s | At most one |
+
+## Wrong guesses
+
+- **Equal nodes at 70% have similar loop delays.** One fell to a share of 0.46 without a fault. A node's loop delay is now ignored while it has
+  more than its part of the requests and of the CPU usage. Either condition alone would excuse a slow node: a stopped one with a hot shard, or one with a slow processor.
+- **The median suits every latency.** An idle disk has none, and a fast one often reports none, so disks keep the third-highest value.
+- **A node without leaderships shows whether it has recovered.** With half of its CPU, it was within the limit of its loaded peers, and led again after 20 s.
+  It must now come within 1.25 times their latency.
+- **A first failure needs no probation.** That holds for a crash or an outage. A node that stalls for a second tends to do so again.
+- **Transfers 25 ms after an election would spread the backlog.** The longest write of 12 seeds stayed at 530 ms after a kill and a pause, so they begin after 250 ms.
+- The first CPU model blocked the loop for its whole backlog. Three nodes at 93% then waited for each other in turn, and writes took up to 10 s.
+  The model now delays a cycle by one time slice at most, because real applies and reads run on workers.
+
+## Rejected without a trial
+
+- Heartbeat round trips as the measure of loss: a connection with steady traffic repairs a loss within milliseconds. The kernel's retransmission counts are exact.
+- Replacing a mildly slow node. It still votes and stores well, so only the old limit of 20 ms starts the repair delay.
+- Changing the rules for a stalled disk or link. They detect failures within 350 ms, which an estimate over seconds cannot.
