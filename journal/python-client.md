@@ -12,3 +12,9 @@ purged rows or removed newer ones.
 | Generated messages are committed | Generating them at installation | Installation then needs no compiler. The API only gains fields, so older messages stay valid. |
 
 With the preferred endpoint of five paused, the cutoff arrived after 30, 33, 31, 31 and 73 ms, on a loaded machine.
+
+## Speed
+
+A get takes 380 to 470 µs of the client's CPU, most of it inside gRPC. Long pages were the worst case: a frozen dataclass assigns each field through
+`object.__setattr__`, and `ByteSize` encoded every response again. Without both, a page of 1,000 rows takes 2,340 to 2,440 µs instead of 3,030 to 3,510, in
+three alternating runs. The [client stream](../docs/formats/client-stream.md) would avoid gRPC's cost, and was not tried.

@@ -45,6 +45,7 @@ from tidemark._types import (
     check_seconds,
     check_text,
     check_type,
+    decode_rows,
     decode_span,
     encode_key,
     encode_span,
@@ -227,7 +228,7 @@ class Client:
         request = kv_pb2.MultiGetRequest(keys=encoded_keys, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
         request.strict = check_type("strict", strict, bool)
         response = self._read_message("KeyValue/MultiGet", request, kv_pb2.MultiGetResponse)
-        rows_by_key = {row.key: Row(row.key, row.value, row.timestamp) for row in response.rows}
+        rows_by_key = {row.key: row for row in decode_rows(response.rows)}
         return MultiGetResult([rows_by_key.get(key) for key in encoded_keys], response.read_timestamp)
 
     def count_rows(self, span: Span, *, read_timestamp: int | datetime | None = None) -> int:
@@ -290,10 +291,11 @@ class Client:
         byte_count = 0
         while True:  # Behind many deleted rows, a response can be short or empty.
             response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse, binding)
-            rows += [Row(row.key, row.value, row.timestamp) for row in response.rows]
-            byte_count += response.ByteSize()
+            rows += decode_rows(response.rows)
             if not response.HasField("remaining_span"):
                 return Page(rows, response.read_timestamp, None)
+            if len(rows) < limit:
+                byte_count += response.ByteSize()  # This encodes the response again.
             if len(rows) == limit or byte_count >= _MAX_PAGE_BYTES:
                 return Page(rows, response.read_timestamp, decode_span(response.remaining_span))
             request.span.CopyFrom(response.remaining_span)

@@ -4,6 +4,7 @@ Protobuf reads None, zero and empty values as "use the default", which for a ran
 So every argument is checked here before it reaches a message.
 """
 
+from collections.abc import Iterable
 from dataclasses import KW_ONLY, dataclass
 from datetime import UTC, datetime, timedelta
 from typing import TypeAlias, TypeVar
@@ -123,6 +124,21 @@ class Row:
     key: bytes
     value: bytes
     timestamp: int
+
+
+_set_key, _set_value, _set_timestamp = (vars(Row)[name].__set__ for name in ("key", "value", "timestamp"))
+
+
+def decode_rows(messages: Iterable[kv_pb2.Row]) -> list[Row]:
+    """Fill the slots directly, because the constructor of a frozen dataclass takes longer than decoding a row."""
+    rows = []
+    for message in messages:
+        row = object.__new__(Row)
+        _set_key(row, message.key)
+        _set_value(row, message.value)
+        _set_timestamp(row, message.timestamp)
+        rows.append(row)
+    return rows
 
 
 @dataclass(frozen=True)
