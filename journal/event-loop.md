@@ -68,7 +68,7 @@ retransmission count of a silent connection from `TCP_INFO`.
 
 | Option | Gain | Why not |
 |---|---|---|
-| [Starting log writes on the loop](../experiments/log-write-on-loop), under a watchdog | 2-3% of CPU when paced; 9-18% for synchronous callers, at 2-7% more calls | A blocked disk would stop reads for 12 ms |
+| Starting log writes on the loop, under a watchdog; [adopted later](pacing.md) | 2-3% of CPU when paced; 9-18% for synchronous callers, at 2-7% more calls | A blocked disk would stop reads for 12 ms |
 | A heap goal of 1.5 times the live heap instead of 3 | 3-7% in the first 17 s at 100,000 rows/s, where page faults are up to 20% of the CPU | Four times the collections, for as long as the node runs |
 | Sending to peers before the cycle's reads; the default timer slack | Within the noise | Together 5% more CPU on nine machines |
 | Keeping the processor of an unpaced loop whose cycles mostly start tasks | Within the noise | |

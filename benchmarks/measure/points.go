@@ -27,9 +27,9 @@ var points = map[string]point{
 		serverFlags: shortHistoryFlags, workloadFlags: "--tenants=6000 --retention=60s",
 	},
 	// Each node has its share of 470,000 rows/s and 9,000 shards on 120 nodes.
-	"fleet-rate": newFleetPoint(3917),
-	// The fivefold peak of that rate.
-	"fleet-peak": newFleetPoint(5 * 3917),
+	"fleet-rate": newFleetPoint(20, 3917),
+	// The fivefold peak of that rate. With more nodes, the generator and the servers need over 32 cores.
+	"fleet-peak": newFleetPoint(9, 5*3917),
 	"aged": {
 		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 14_000, nodeMemoryMiB: 1536, isAged: true,
 		warmUp: 30 * time.Second, duration: time.Minute, workloadFlags: "--retention=2160h",
@@ -41,9 +41,9 @@ var points = map[string]point{
 	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
 }
 
-func newFleetPoint(ratePerNode int) point {
+func newFleetPoint(nodeCount, ratePerNode int) point {
 	return point{
-		nodeCount: 20, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode,
+		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode,
 		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
 	}
 }
