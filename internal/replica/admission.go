@@ -4,7 +4,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -12,10 +11,6 @@ import (
 
 // A leader does not log a write that its log already holds. The second entry would change no row, but could
 // put values back on disk after their purge was reported erased.
-
-// maxCrossShardCount bounds a shard's unfinished cross-shard writes: every read searches them.
-// Prepares have twice that limit, so that writes which a home shard has accepted can finish.
-const maxCrossShardCount = 1024
 
 type deferredProposal struct {
 	proposal
@@ -86,73 +81,6 @@ func (proposer *proposer) answerRetry(id tombstone.RequestID, request *pb.WriteR
 		respond(&pb.Response{Write: result.Write, Error: result.Error})
 	}
 	return isFound
-}
-
-// checkWrite reports why a leader cannot accept a client's write now.
-func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
-	replica := proposer.replica
-	if failure := replica.checkWriteDuringMerge(isCrossShard); failure != nil {
-		return failure
-	}
-	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
-		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
-	}
-	// Repairs and purges need the system shards on an overloaded or full node too, for as long as its log has space.
-	if replica.shardID.IsSystem() {
-		return replica.leadership.checkLogBudget(request.SizeVT())
-	}
-	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {
-		return host.refuseOverload()
-	}
-	if failure := replica.state.CheckSealConflict(request); failure != nil {
-		return failure
-	}
-	if isCrossShard {
-		if failure := proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
-			return failure
-		}
-	}
-	if failure := proposer.checkDiskSpace(request); failure != nil || !replica.host.isLogLimited() {
-		return failure
-	}
-	return replica.leadership.checkLogBudget(request.SizeVT())
-}
-
-func (host *Host) refuseOverload() *pb.Error {
-	host.stats.RefusedRequests++
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
-}
-
-// checkPrepare reports why a leader cannot accept its part of a cross-shard write now.
-func (proposer *proposer) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
-	replica := proposer.replica
-	// The write may have finished, and its values may have been reported erased.
-	if threshold := max(replica.state.GCThreshold, proposer.gcThreshold); hlc.Timestamp(prepare.PendingTimestamp) < threshold {
-		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
-			prepare.PendingTimestamp, threshold, replica.shardID)
-		failure.Timestamp = uint64(threshold)
-		return failure
-	}
-	// Prepares have twice the budget of other writes, which could otherwise starve them.
-	if host := replica.host; host.proposalBytes > 2*host.MaxProposalBytes {
-		return host.refuseOverload()
-	}
-	if failure := proposer.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
-		return failure
-	}
-	if failure := replica.checkMemoryLimits(prepare.Part, true); failure != nil {
-		return failure
-	}
-	return proposer.checkDiskSpace(prepare.Part)
-}
-
-func (proposer *proposer) checkCrossShardCount(appliedCount, limit int) *pb.Error {
-	if appliedCount+proposer.crossShardCount < limit {
-		return nil
-	}
-	proposer.replica.host.stats.RefusedRequests++
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "shard %d is overloaded: it has %d unfinished cross-shard writes",
-		proposer.replica.shardID, limit)
 }
 
 func (replica *Replica) checkLeader() *pb.Error {

@@ -14,8 +14,6 @@ func (replica *Replica) GetPutRefusal() string {
 	if replica.leadership == nil {
 		return ""
 	}
-	refusedCount := replica.host.stats.RefusedRequests
-	defer func() { replica.host.stats.RefusedRequests = refusedCount }()
 	failure := replica.checkLeader()
 	if threshold := replica.machine.GetRequestThreshold(); failure == nil && replica.host.Clock.GetPhysicalTime() < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
@@ -23,10 +21,10 @@ func (replica *Replica) GetPutRefusal() string {
 			replica.shardID, threshold.ToTime().UTC().Format(time.RFC3339))
 	}
 	if failure == nil {
-		failure = replica.leadership.proposer.checkWrite(probePut, false)
+		failure = replica.leadership.proposer.checkCandidate(candidate{write: probePut, isProvisional: true})
 	}
 	if failure == nil {
-		failure = replica.leadership.proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount)
+		failure = checkCrossShardCount(replica.shardID, len(replica.state.Pending)+replica.leadership.proposer.crossShardCount, maxCrossShardCount)
 	}
 	return failure.GetMessage()
 }
