@@ -41,6 +41,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The Raft library and its host](raft-host.md)
 - [A Raft core of our own](raft-core.md)
 - [Two prompt followers, and followers that apply in batches](prompt-followers.md)
+- [Two prompt peers for each node](two-prompt-peers.md)
+- [Replication per peer](replication-per-peer.md)
+- [9,000 replicas on one node](idle-replicas.md)
 - [A follower that is slower than the load](lagging-followers.md)
 - [A returning node stalled the cluster](catch-up-bursts.md)
 - [One election schedule](elections.md)
