@@ -23,6 +23,9 @@ The other three were only reasoned about.
 
 A follower that has fallen behind applies no later purge. Its erasure waits until it has space, takes a snapshot or loses the replica, as that of a stopped node does. Before, it kept up because nothing was written.
 
+It is no healthy voter either. The first version still counted it, so `status` promised two more failures for a shard that one would stop.
+Snapshots ignore the rule: they carry no size, and only a smaller one can free the disk. One that [does not fit](bugs/snapshot-needs-disk-space.md) is written until it fails.
+
 ## Not built
 
 One allocator with a ballast file, in place of the five thresholds. The reserve is only free space, so another program can take it, and that causes most of the

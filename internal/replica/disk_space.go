@@ -121,6 +121,12 @@ func (host *Host) skipsAppend(message *Message) bool {
 		slices.ContainsFunc(message.Raft.Entries, shard.AddsRows)
 }
 
+// isOutOfSpace reports whether no quorum can rely on candidate: it refuses all writes, or has fallen behind
+// and may lack the space to catch up.
+func (leadership *leadership) isOutOfSpace(candidate *follower) bool {
+	return candidate.diskFlags&flagNoWrites != 0 || candidate.diskFlags&flagNoPointDeletes != 0 && !leadership.isKeepingUp(candidate)
+}
+
 // getSpaceFlags returns the flags of an append to receiver.
 func (leadership *leadership) getSpaceFlags(receiver *follower) messageFlags {
 	if receiver.diskFlags != 0 && leadership.hasQuorumOf(func(other *follower) bool {

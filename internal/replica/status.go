@@ -61,7 +61,7 @@ func (replica *Replica) GetStatus() Status {
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
 			isStalled := replica.host.Liveness.GetRestrictions(follower.ID.GetNode())&liveness.RestrictionDiskStalled != 0
-			hasFault := follower.isMissing || follower.diskFlags&flagNoWrites != 0 || isStalled
+			hasFault := follower.isMissing || replica.leadership.isOutOfSpace(follower) || isStalled
 			status.Followers = append(status.Followers, FollowerStatus{
 				follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified, hasFault,
 				replica.leadership.canSucceed(follower) && !follower.isLagging,

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestShardAcceptsPutsWhileAMinorityOfItsDisksIsFull(t *testing.T) {
@@ -36,4 +39,40 @@ func TestShardAcceptsPutsWhileAMinorityOfItsDisksIsFull(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFollowersBehindOnFullDisksAreNotHealthyVoters(t *testing.T) {
+	const reserveBytes = 64 << 20 / 10
+	cluster := startTestCluster(t, 5)
+	fullNodes := cluster.listFollowers()[:2]
+	for _, node := range fullNodes {
+		cluster.fillDisk(node, reserveBytes/3)
+	}
+	cluster.world.RunFor(time.Second)
+	cluster.fillShard()
+	for range 60 {
+		cluster.world.RunFor(time.Second)
+		require.Equal(t, 3, cluster.countHealthyVoters())
+	}
+	for _, node := range fullNodes {
+		require.NoError(t, node.fileSystem.Remove("/data/filler"))
+	}
+	cluster.waitUntil("five healthy voters", time.Minute, func() bool { return cluster.countHealthyVoters() == 5 })
+}
+
+func TestPurgeFreesASmallerDiskThatFilledFirst(t *testing.T) {
+	const capacityBytes = 8 << 20
+	cluster := startClusterWithHistory(t, 20*time.Second)
+	for _, node := range cluster.nodes {
+		node.fileSystem.SetCapacity(capacityBytes)
+	}
+	smaller := cluster.listFollowers()[0]
+	smaller.fileSystem.SetCapacity(capacityBytes * 2 / 3)
+	cluster.deleteTenants(2, cluster.putTenantRows(2000), false)
+	cluster.world.RunFor(2 * time.Minute)
+	require.Empty(t, cluster.getPutRefusal())
+	assert.False(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), smaller.store.Disk.IsFull())
+	smaller.fileSystem.SetCapacity(2 * capacityBytes)
+	cluster.world.RunFor(time.Minute)
+	cluster.requireValueOnReplica(smaller, "last", cluster.put("last", "value"), "value")
 }

@@ -22,7 +22,10 @@ and programs can take the freed space.
 
 **What is left:** The follower. It needs a replica that votes without its tables, which is a new state of the rejoin protocol. Nothing was tried for one that is slower than the load.
 
+Since [puts continue without a full minority](../full-minority.md), plain writes reach this state if one disk is smaller and no spare node can take its replicas. With one shard on
+five simulated disks of 12 MiB, a purge of a quarter or half of the rows freed a disk that was up to 7% smaller, but none that was 12% or 20% smaller. At 20% its replica never applied the purge.
+
 **Tests:** `TestReplicaMovesOffFullDisks` in `internal/store` failed without the fix, and the model test of `internal/lsm` now also installs unpublished checkpoints.
-`TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce` is expected to fail. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the attempt.
+`TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce` and `TestPurgeFreesASmallerDiskThatFilledFirst` are expected to fail. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the attempt.
 
 **Cost:** A transfer keeps those write buffers in memory until it ends, even if they are flushed meanwhile.

@@ -18,6 +18,6 @@ of a quarter, they would have space for the election's entry, but not for the ga
 | Stop logging once two followers have spent their budget | Two full disks would then stop purges, cutoffs and the directory of a healthy majority, at once instead of after a third failure. |
 | Serve latest reads before the first entry of the term commits | The leader does not know which of its last entries are committed. It would need a quorum to store that decision in another way. |
 
-The manual now counts such a replica as a failed one. Freeing space on one of the disks, or the return of the leader, ends the outage.
+A follower now [falls behind at half of the reserve](../full-minority.md). `status` counts such a replica as a failed one. Freeing space on one of the disks, or the return of the leader, ends the outage.
 
 **Test:** `TestShardWithTwoFullFollowersSurvivesAFailover` in `internal/store` is an expected failure. It also checks that reads return once there is space.
