@@ -130,7 +130,11 @@ func (call *call) dispatch() {
 		return
 	}
 	var connection *connection
-	if connection, call.isDirect = call.selectConnection(); connection == nil {
+	connection, call.isDirect = call.selectConnection()
+	if connection != nil && call.retry.Operation == routing.OperationGetTimestamp {
+		connection = connection.getCutoffConnection()
+	}
+	if connection == nil {
 		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
 	} else if err := connection.enqueue(call); errors.Is(err, errCongested) {
 		connection.refuseCall(call)

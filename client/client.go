@@ -76,6 +76,7 @@ type Client struct {
 
 	pendingCalls, pendingBytes atomic.Int64
 	overload                   overloadDetector
+	cutoffs                    cutoffBatcher
 
 	// binding is that of new calls. It changes under routeMutex.
 	binding atomic.Pointer[binding]
@@ -124,6 +125,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.binding.Store(client.newBinding(recipient.MakeAncestry(options.ClusterID)))
+	client.cutoffs.batches = map[cutoffBatchKey]*cutoffBatch{}
 	client.monitor = newMonitor(client)
 	if err := client.loadFirstRoutes(ctx); err != nil {
 		client.cancel()

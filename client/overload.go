@@ -84,9 +84,15 @@ func (connection *connection) mustRefuse(call *call) bool {
 	if connection.client.overload.hasBacklog(now) {
 		limit = pending.window.getSize() / queueDivisor
 	}
+	unsentCount := pending.getUnsentCount()
+	switch pending.selectQueue(call) {
+	case &pending.urgent, &pending.retries:
+		return false
+	case &pending.purges: // A bulk job may take long to start them all.
+		unsentCount = min(unsentCount, len(pending.purges.calls))
+	}
 	// A silent node is not overloaded but failing, and its calls move to the next leader.
-	return pending.getUnsentCount() > limit && call.probe == nil && call.retry.GetLastFailure() == nil &&
-		connection.getSilence(now) < backlogLifetime && call.mustShed(now)
+	return unsentCount > limit && connection.getSilence(now) < backlogLifetime && call.mustShed(now)
 }
 
 // takeOverdueCalls removes the backlog that has formed before an overload was detected. The caller holds mutex.

@@ -12,6 +12,10 @@ import (
 // where the older calls of a shard that recovers later can pass it.
 const retryWindowSize = 2048
 
+// purgeWindowSize limits the purges that are sent after the last answered one. The rest of a bulk job waits in the client,
+// where other calls pass it.
+const purgeWindowSize = 1024
+
 // callQueue is a FIFO queue whose calls have consecutive indexes, by which they can be removed.
 type callQueue struct {
 	// calls[i] has the index firstIndex+i, or is nil once it is removed. The first is not nil.
@@ -51,21 +55,28 @@ type pendingCalls struct {
 	sent callQueue
 	// Retries are sent before first attempts. Otherwise each would wait for the whole backlog again.
 	retries, firstAttempts callQueue
-	// probes are sent first. They do not wait for the window, nor move it past an unanswered call.
-	probes callQueue
-	window sendWindow
+	// urgent holds the probes and cutoffs, which are sent first. They do not wait for the window, nor move it past an unanswered call.
+	urgent callQueue
+	// purges holds their first attempts, and purgeTags the tags of those that were sent after the last answered one.
+	purges    callQueue
+	purgeTags []uint64
+	window    sendWindow
 }
 
-func (pending *pendingCalls) addCall(added *call) {
+func (pending *pendingCalls) selectQueue(added *call) *callQueue {
 	switch {
-	case added.probe != nil:
-		pending.probes.addCall(added)
 	case added.retry.GetLastFailure() != nil:
-		pending.retries.addCall(added)
+		return &pending.retries
+	case added.probe != nil || added.retry.Operation == routing.OperationGetTimestamp:
+		return &pending.urgent
+	case (added.cutoff != 0 || added.isNamed) && !added.hasClaim:
+		return &pending.purges
 	default:
-		pending.firstAttempts.addCall(added)
+		return &pending.firstAttempts
 	}
 }
+
+func (pending *pendingCalls) addCall(added *call) { pending.selectQueue(added).addCall(added) }
 
 // sortRetries puts the oldest calls first. It changes their indexes.
 func (pending *pendingCalls) sortRetries() {
@@ -74,7 +85,7 @@ func (pending *pendingCalls) sortRetries() {
 	slices.SortFunc(queue.calls, func(left, right *call) int { return cmp.Compare(left.startTime, right.startTime) })
 }
 
-// getUnsentCount may include removed calls, but is zero without an unsent one.
+// getUnsentCount omits urgent calls and purges. It may include removed calls, but is zero without an unsent one.
 func (pending *pendingCalls) getUnsentCount() int {
 	return len(pending.retries.calls) + len(pending.firstAttempts.calls)
 }
@@ -82,6 +93,9 @@ func (pending *pendingCalls) getUnsentCount() int {
 // removeSent removes and returns the call with tag, or nil.
 func (pending *pendingCalls) removeSent(tag uint64) *call {
 	removed := pending.sent.removeCall(tag)
+	if index, isPurge := slices.BinarySearch(pending.purgeTags, tag); isPurge {
+		pending.purgeTags = pending.purgeTags[index+1:]
+	}
 	if removed != nil && (removed.probe == nil || len(pending.sent.calls) == 0) {
 		pending.window.startTag = max(pending.window.startTag, tag+1, pending.sent.firstIndex)
 	}
@@ -95,6 +109,9 @@ func (pending *pendingCalls) removeAnswered(response *pb.Response) *call {
 		return pending.removeSent(response.Tag)
 	}
 	pending.sent.removeCall(response.Tag)
+	if index, isPurge := slices.BinarySearch(pending.purgeTags, response.Tag); isPurge {
+		pending.purgeTags = slices.Delete(pending.purgeTags, index, index+1)
+	}
 	pending.window.startTag = min(max(pending.window.startTag+1, pending.sent.firstIndex), pending.sent.getEndIndex())
 	return answered
 }
@@ -102,17 +119,20 @@ func (pending *pendingCalls) removeAnswered(response *pb.Response) *call {
 // takeUnsent appends the calls of one message to calls, and returns an upper bound of their encoded
 // size. They get the highest tags, in order.
 func (pending *pendingCalls) takeUnsent(calls []*call) (taken []*call, size int) {
-	for _, queue := range [...]*callQueue{&pending.probes, &pending.retries, &pending.firstAttempts} {
+	for _, queue := range [...]*callQueue{&pending.urgent, &pending.retries, &pending.purges, &pending.firstAttempts} {
 		endTag := pending.window.getEndTag()
 		if queue == &pending.retries {
 			endTag = min(endTag, pending.window.startTag+retryWindowSize)
 		}
-		for len(queue.calls) > 0 {
+		for len(queue.calls) > 0 && (queue != &pending.purges || len(pending.purgeTags) < min(purgeWindowSize, pending.window.getSize()/2)) {
 			attemptSize := len(queue.calls[0].payload) + maxAttemptOverheadBytes
-			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag && queue != &pending.probes {
+			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag && queue != &pending.urgent {
 				return calls, size
 			}
 			next := queue.removeCall(queue.firstIndex)
+			if queue == &pending.purges {
+				pending.purgeTags = append(pending.purgeTags, pending.sent.getEndIndex())
+			}
 			pending.sent.addCall(next)
 			calls, size = append(calls, next), size+attemptSize
 		}

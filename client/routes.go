@@ -70,7 +70,7 @@ func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, err
 func (client *Client) listRouteAddresses() []string {
 	addresses := slices.Clone(client.options.Endpoints)
 	var connections []*connection
-	for _, connection := range client.listConnections() {
+	for _, connection := range client.listNodeConnections() {
 		if connection.isUp() {
 			connections = slices.Insert(connections, 0, connection)
 		} else {
@@ -176,7 +176,7 @@ func (client *Client) findEdge(span keyspan.Span, reverse bool) keyspan.Span {
 	return client.routes.FindEdge(span, reverse).Span
 }
 
-func (client *Client) listConnections() []*connection {
+func (client *Client) listNodeConnections() []*connection {
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
 	return slices.Collect(maps.Values(client.connections))

@@ -33,7 +33,7 @@ func (client *Client) CountRows(ctx context.Context, span Span, options ReadOpti
 		firstLimit = 1
 	}
 	first, err := countPage(span.toProto(), uint64(options.Timestamp), firstLimit)
-	group.SetLimit(max(1, len(client.listConnections())))
+	group.SetLimit(max(1, len(client.listNodeConnections())))
 	for remaining := first.GetRemainingSpan(); remaining != nil; {
 		var part *pb.Span
 		part, remaining = client.cutFirstShard(remaining)

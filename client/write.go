@@ -96,7 +96,7 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 	if len(batch.rangeDeletes) > 0 && batch.cutoff == 0 && !write.Purge.GetSeal() {
 		// Validating and encoding a large batch can take longer than the cutoff may.
 		purge = &pendingPurge{requiresClaim: write.Purge.GetRequiresClaim()}
-		client.requestTimestamp(ctx, batch.rangeDeletes, startTime, func(cutoff Timestamp, err error) {
+		client.requestPurgeCutoff(ctx, batch.rangeDeletes, startTime, func(cutoff Timestamp, err error) {
 			purge.cutoff, purge.cutoffError = cutoff, err
 			purge.finishStep()
 		})

@@ -39,3 +39,33 @@ a request's time on a refusal. The overload lasts 14 s, and the normal p99 is 4 
 
 My wrong guess was that new calls cost that goodput. The window was the cause: a hundred windows of 64 exceed what the node answers within
 its delay, so retries were refused again and again.
+
+## On processes
+
+`overload-recovery` and `many-clients` ran three times per version, alternately, each on 8 cores of a 32-core virtual machine. The host
+withheld 116 s of CPU time in the first earlier run, and 168 and 390 s in the first and third later ones.
+
+| Figure | Before | After |
+|---|---|---|
+| Peak on three cores, thousands of rows/s | 62, 125, 140 | 136, 151, 119 |
+| Share of it during the overload | 1.48, 1.00, 1.02 | 0.92, 1.00, 0.78 |
+| Write p99 2 to 5 s later, as a multiple of the earlier one | 0.5, 0.7, 1.0 | 1.0, 0.2, 0.6 |
+| Cutoffs that timed out | 1, 37, 70 | 0, 0, 0 |
+| The same multiple after a pause under 1,000 clients | 0.6, 1.0, 1.0 | 1.3, 1.1, 87 |
+
+So with one client on fast nodes, the earlier code recovered too: its 200,000 pending calls are only 1.5 s of work there. The run with 87 was not examined.
+
+## Bulk purges
+
+A purge costs each replica's loop about as much as a few puts, but a node started thousands in one cycle. It now runs 24 at once while it has
+other traffic, and the client holds the rest of a job in a queue that its other calls pass. Beyond 64 at once, the purges of a shard share their
+request for a cutoff. In the quietest of those runs, with a limit of 32 and a normal read p99 of 4.2 to 4.4 ms:
+
+| 60,000 purges on 100 shards | Others' read p99 before; after, ms | Duration, s | Failed purges in the three runs |
+|---|---|---|---|
+| With a retention | 81; 7.8 | 1.5; 5.6 | None |
+| With a default cutoff | 48; 9.5 | 1.3; 3.8 | 53,000 to 56,000; 2,410, 0 and 2 |
+| With a name | 106; 10.2 | 7.0; 9.2 | None |
+
+Two of those exceed twice the normal p99, hence 24. A fixed limit would cap a node at a few thousand purges per second, and time out a job on
+one shard, so it rises after 10 s of backlog. Three puts of 4 MiB per second raised others' read p99 by 1.5 to 1.9 times, before and after.

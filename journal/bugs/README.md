@@ -6,7 +6,7 @@
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | open |
 | [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | open |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
-| [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | open |
+| [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | open |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | open |
 | [A backup loaded with `--overwrite` before an import's undo keeps purged rows](backup-overwrite-before-undo.md) | fixed |

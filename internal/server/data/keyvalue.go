@@ -37,7 +37,7 @@ var keyValueMethods = guard.Methods{
 	},
 	pb.KeyValue_GetTimestamp_FullMethodName: {
 		Level: security.LevelUser, MaxRequestBytes: guard.LargeRequestBytes, MaxUserCallCount: guard.AdmittedPerRequest,
-		ValidatesOwnText: true,
+		ValidatesOwnText: true, IsUrgent: true,
 	},
 	pb.KeyValue_GetRoutes_FullMethodName: {
 		Level: security.LevelUser, MaxRequestBytes: guard.SmallRequestBytes, MaxUserCallCount: guard.DirectoryCallCount,
@@ -157,12 +157,15 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 			done(response, response.Error)
 		}
 		start := func(refusal *pb.Response) {
-			if refusal != nil {
-				respond(refusal)
-				return
-			}
 			request.ShortenCutoffTimeout(server.GetUptime() - startTime)
-			server.serve(request, respond)
+			switch {
+			case refusal != nil:
+				respond(refusal)
+			case request.Write.IsPurge():
+				server.servePurge(guard.GetConnection(ctx), request, chargedBytes, func() bool { return ctx.Err() != nil }, respond)
+			default:
+				server.serve(request, respond)
+			}
 		}
 		if server.scheduler.tryStart(request, chargedBytes) {
 			start(nil)

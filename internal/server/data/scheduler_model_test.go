@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/client"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -26,6 +27,8 @@ import (
 // arrives and serveTime for each that starts, and answers at the end of the cycle.
 type modelNode struct {
 	pb.UnimplementedKeyValueServer
+	env.Loop
+	startTime              time.Time
 	listener               *bufconn.Listener
 	receiveTime, serveTime time.Duration
 	appliedCount           atomic.Int64
@@ -46,12 +49,12 @@ func runModel(t *testing.T, peakRate int, test func(*testing.T, *modelNode)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))) // The clock starts below hlc.MinValidTimestamp.
-		requestTime, startTime := time.Second/time.Duration(peakRate), time.Now()
+		requestTime := time.Second / time.Duration(peakRate)
 		node := &modelNode{
 			listener: bufconn.Listen(16 << 10), receiveTime: requestTime / 10, serveTime: requestTime * 9 / 10,
-			wake: make(chan struct{}, 1), responses: map[pb.KeyValue_StreamServer][]*pb.Response{},
+			startTime: time.Now(), wake: make(chan struct{}, 1), responses: map[pb.KeyValue_StreamServer][]*pb.Response{},
 		}
-		node.scheduler.initialize(64<<20, func() time.Duration { return time.Since(startTime) }, node.postCallback)
+		node.scheduler.initialize(64<<20, node)
 		server := grpc.NewServer(grpc.StaticStreamWindowSize(16<<20), grpc.StaticConnWindowSize(16<<20), grpc.ForceServerCodecV2(guard.Codec{}))
 		pb.RegisterKeyValueServer(server, node)
 		var goroutines sync.WaitGroup
@@ -63,7 +66,32 @@ func runModel(t *testing.T, peakRate int, test func(*testing.T, *modelNode)) {
 	})
 }
 
-func (node *modelNode) postCallback(callback func()) {
+func (node *modelNode) GetMonotonicTime() time.Duration { return time.Since(node.startTime) }
+
+// modelTimer belongs to the loop.
+type modelTimer struct {
+	*time.Timer
+	isCancelled bool
+}
+
+func (timer *modelTimer) Cancel() {
+	timer.Stop()
+	timer.isCancelled = true
+}
+
+func (node *modelNode) Schedule(delay time.Duration, callback func()) env.Timer {
+	timer := &modelTimer{}
+	timer.Timer = time.AfterFunc(delay, func() {
+		node.Post(func() {
+			if !timer.isCancelled {
+				callback()
+			}
+		})
+	})
+	return timer
+}
+
+func (node *modelNode) Post(callback func()) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	node.posted = append(node.posted, callback)
@@ -113,7 +141,7 @@ func (node *modelNode) Stream(stream pb.KeyValue_StreamServer) error {
 		if err != nil {
 			return err
 		}
-		node.postCallback(func() {
+		node.Post(func() {
 			for _, request := range batch.Requests {
 				node.receiveRequest(stream, request)
 			}
@@ -123,12 +151,22 @@ func (node *modelNode) Stream(stream pb.KeyValue_StreamServer) error {
 
 func (node *modelNode) receiveRequest(stream pb.KeyValue_StreamServer, request *pb.Request) {
 	node.cycleTime += node.receiveTime
-	start := func(refusal *pb.Response) {
+	respond := func(refusal *pb.Response) {
 		response := &pb.Response{Tag: request.Tag, Error: refusal.GetError()}
 		if refusal == nil {
 			node.serveRequest(request, response)
 		}
 		node.responses[stream] = append(node.responses[stream], response)
+	}
+	start := func(refusal *pb.Response) {
+		if refusal != nil || !request.Write.IsPurge() {
+			respond(refusal)
+			return
+		}
+		node.scheduler.queuePurge(stream, request, guard.RequestOverheadBytes, func(acquired lease, refusal *pb.Response) {
+			respond(refusal)
+			node.Post(func() { node.scheduler.purges.releaseLease(acquired) })
+		})
 	}
 	if chargedBytes := guard.GetRequestBytes(request.SizeVT(), 1); node.scheduler.tryStart(request, chargedBytes) {
 		start(nil)

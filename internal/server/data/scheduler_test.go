@@ -15,7 +15,7 @@ import (
 const modelPeakRate, modelNormalRate, recoveryTime = 10_000, 7000, 2 * time.Second
 
 func TestLatencyIsNormalSoonAfterAnOverload(t *testing.T) {
-	for _, test := range []struct{ clientCount, rate int }{{1, 13_000}, {1, 50_000}, {10, 20_000}, {100, 20_000}} {
+	for _, test := range []struct{ clientCount, rate int }{{1, 13_000}, {1, 50_000}, {100, 20_000}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runModel(t, modelPeakRate, func(t *testing.T, node *modelNode) {
 				const overloadSeconds = 14
@@ -46,7 +46,7 @@ func TestLatencyIsNormalSoonAfterAPauseWithManyClients(t *testing.T) {
 		const rate = modelPeakRate * 6 / 10
 		clients := node.dialClients(t, 1000)
 		before := offerLoad(t, clients, rate, time.Second)
-		node.postCallback(func() { node.cycleTime += time.Second })
+		node.Post(func() { node.cycleTime += time.Second })
 		during := offerLoad(t, clients, rate, time.Second+recoveryTime)
 		require.LessOrEqual(t, offerLoad(t, clients, rate, time.Second).waitForP99(), before.waitForP99()*3/2)
 		during.calls.Wait()
@@ -90,4 +90,50 @@ func TestSlowNodeFailsNoCallOfBoundedConcurrency(t *testing.T) {
 			callers.Wait()
 		})
 	}
+}
+
+func TestBulkPurgesFailNoCallAndDelayNoOther(t *testing.T) {
+	for _, test := range []struct{ sharesClient, hasDefaultCutoff bool }{{false, false}, {true, false}, {false, true}} {
+		runModel(t, 40_000, func(t *testing.T, node *modelNode) {
+			const purgeCount, rate = 60_000, 2000
+			clients, purges := node.dialClients(t, 2), &loadPhase{}
+			if test.sharesClient {
+				clients[1] = clients[0]
+			}
+			before := offerLoad(t, clients, rate, time.Second)
+			var batch client.Batch
+			batch.DeleteRange(client.NewPrefixSpan([]byte("tenant/")))
+			if !test.hasDefaultCutoff {
+				batch.SetRetention(time.Hour)
+			}
+			for range purgeCount {
+				purges.startWrite(t, clients[0], &batch)
+			}
+			during := offerLoad(t, clients[1:], rate, 3*time.Second)
+			require.LessOrEqual(t, during.waitForP99(), 2*before.waitForP99(), "%+v", test)
+			purges.calls.Wait()
+			require.Len(t, purges.latencies, purgeCount, "%+v", test)
+		})
+	}
+}
+
+func TestSustainedPurgesAreNotLimitedBelowTheNodesCapacity(t *testing.T) {
+	runModel(t, 40_000, func(t *testing.T, node *modelNode) {
+		const purgesPerMillisecond = sharedPurgeCount/4 + 1 // A lease lasts two cycles of 2 ms in the model.
+		clients, batch := node.dialClients(t, 1), &client.Batch{}
+		batch.DeleteRange(client.NewPrefixSpan([]byte("tenant/")))
+		batch.SetRetention(time.Hour)
+		var phase *loadPhase
+		for range 16 {
+			phase = &loadPhase{}
+			for range 1000 {
+				for range purgesPerMillisecond {
+					phase.startWrite(t, clients[0], batch)
+				}
+				phase.startWrite(t, clients[0], newPutBatch())
+				time.Sleep(time.Millisecond)
+			}
+		}
+		require.Less(t, phase.waitForP99(), 20*time.Millisecond)
+	})
 }

@@ -27,13 +27,13 @@ func NewServer(shared *backend.Backend) *Server {
 	server, budgetBytes := &Server{Backend: shared}, shared.Budgets.Requests.Limit
 	server.waitingScanBudget.Limit, server.retainedInputBudget.Limit = budgetBytes/4, budgetBytes
 	server.unflushed.getTime = shared.GetUptime
-	server.scheduler.initialize(budgetBytes, shared.GetUptime, func(callback func()) { server.Loop.Post(callback) })
 	return server
 }
 
 // RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
 	server.serve = serve
+	server.scheduler.initialize(server.Budgets.Requests.Limit, server.Loop)
 	server.Loop.SetFlush(func(maxDelay time.Duration) {
 		server.scheduler.finishCycle()
 		server.unflushed.flushAfterCycle(maxDelay)

@@ -54,16 +54,16 @@ type streamCall struct {
 	tag          uint64
 	startTime    time.Duration
 	chargedBytes int64
-	// scanGeneration is zero unless the call is a long scan.
-	scanGeneration int
-	operation      metrics.Operation
+	// scanLease is zero unless the call is a long scan.
+	scanLease lease
+	operation metrics.Operation
 	// isDirect implies that nothing else references the response.
 	isDirect bool
 }
 
 func (stream *clientStream) initialize(server *Server, caller guard.Caller, transport streamTransport) {
 	stream.server, stream.caller, stream.transport = server, caller, transport
-	stream.scans.generation, stream.scans.running.GetDynamicLimit = 1, stream.getScanLimit
+	stream.scans.initialize(server.Loop, stream.getScanLimit)
 	stream.scans.pageBytes.Store(initialPageBytes)
 }
 
@@ -172,15 +172,19 @@ func (call *streamCall) dispatchRequest() {
 func (call *streamCall) serveRequest() {
 	request := call.request
 	call.request = nil
-	call.stream.server.serve(request, call.queueResponse)
+	if stream := call.stream; request.Write.IsPurge() {
+		stream.server.servePurge(stream, request, call.chargedBytes, stream.isClosed.Load, call.queueResponse)
+	} else {
+		stream.server.serve(request, call.queueResponse)
+	}
 }
 
 // queueResponse may run on any goroutine, and never blocks.
 func (call *streamCall) queueResponse(response *pb.Response) {
 	stream, server, rowBytes := call.stream, call.stream.server, getRowBytes(response)
 	server.Budgets.ReleaseRequest(call.chargedBytes)
-	if call.scanGeneration != 0 {
-		defer stream.finishScan(call.scanGeneration, rowBytes) // The page is charged by then.
+	if call.scanLease != 0 {
+		defer stream.finishScan(call.scanLease, rowBytes) // The page is charged by then.
 	}
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()

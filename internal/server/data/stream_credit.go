@@ -3,14 +3,11 @@ package data
 import (
 	"math"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/env"
-	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -20,20 +17,14 @@ const (
 	// A scan for more than maxShortScanRows starts only if its expected page fits in the credit.
 	maxShortScanRows = 200
 	initialPageBytes = 256 << 10
-	// scanCreditLifetime keeps scans that wait for an unavailable shard from delaying those of other shards.
-	scanCreditLifetime = 100 * time.Millisecond
 )
 
 // scanQueue holds the long scans of a stream that wait for credit. So a client's scans run only as fast as
 // it reads them, and only a few are ahead of another client's reads.
 type scanQueue struct {
-	running limiter.Limiter
+	leaseQueue
 	// pageBytes follows the largest recent page.
 	pageBytes atomic.Int64
-	// timer belongs to the loop.
-	timer env.Timer
-	// The stream's mutex guards these. Only the startedCount scans of the current generation count as running.
-	generation, startedCount int
 }
 
 func isLongScan(request *pb.Request) bool {
@@ -106,69 +97,36 @@ func (stream *clientStream) getScanLimit() int64 {
 
 // queueScan runs on the loop.
 func (stream *clientStream) queueScan(call *streamCall) {
+	call.scanLease = stream.scans.tryAcquireLease()
 	switch budget := &stream.server.waitingScanBudget; {
-	case stream.scans.running.TryAcquire(1):
-		stream.startScan(call)
+	case call.scanLease != 0:
+		call.startScan()
 	case budget.TryAcquire(call.chargedBytes):
 		queuedBytes, user := &stream.server.scheduler.queuedBytes, newSchedulerUser(stream, call.request)
 		queuedBytes.ChargeShare(user, call.chargedBytes)
-		stream.scans.running.Enqueue(nil, 1, func(bool) {
+		stream.scans.waitForLease(nil, func(acquired lease) {
 			queuedBytes.ReleaseShare(user, call.chargedBytes)
 			budget.Release(call.chargedBytes)
-			stream.server.Loop.Post(func() { stream.startScan(call) })
+			call.scanLease = acquired
+			call.startScan()
 		})
-		stream.scheduleScanExpiry()
 	default:
 		call.queueResponse(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the scans that wait for their clients to read reach this node's limit of %d bytes", budget.Limit)})
 	}
 }
 
-// startScan runs on the loop, once call counts as running.
-func (stream *clientStream) startScan(call *streamCall) {
-	scans := &stream.scans
-	stream.mutex.Lock()
-	call.scanGeneration = scans.generation
-	scans.startedCount++
-	stream.mutex.Unlock()
-	if scans.timer != nil {
-		scans.timer.Cancel()
-		scans.timer = nil
-	}
-	stream.scheduleScanExpiry()
-	if stream.isClosed.Load() {
+func (call *streamCall) startScan() {
+	if call.stream.isClosed.Load() {
 		call.queueResponse(&pb.Response{})
 	} else {
 		call.serveRequest()
 	}
 }
 
-// scheduleScanExpiry stops counting the running scans if others wait, and none starts for scanCreditLifetime.
-func (stream *clientStream) scheduleScanExpiry() {
-	scans := &stream.scans
-	if scans.timer != nil || scans.running.CountWaiters() == 0 {
-		return
-	}
-	scans.timer = stream.server.Loop.Schedule(scanCreditLifetime, func() {
-		stream.mutex.Lock()
-		expiredCount := scans.startedCount
-		scans.timer, scans.startedCount = nil, 0
-		scans.generation++
-		stream.mutex.Unlock()
-		scans.running.Release(int64(expiredCount))
-		stream.scheduleScanExpiry()
-	})
-}
-
-func (stream *clientStream) finishScan(generation, rowBytes int) {
-	scans := &stream.scans
-	var releasedCount int
+func (stream *clientStream) finishScan(released lease, rowBytes int) {
 	stream.mutex.Lock()
-	scans.pageBytes.Store(max(int64(rowBytes), scans.pageBytes.Load()*7/8, 1))
-	if generation == scans.generation {
-		releasedCount = 1
-	}
-	scans.startedCount -= releasedCount
+	stream.scans.pageBytes.Store(max(int64(rowBytes), stream.scans.pageBytes.Load()*7/8, 1))
 	stream.mutex.Unlock()
-	scans.running.Release(int64(releasedCount))
+	stream.scans.releaseLease(released)
 }

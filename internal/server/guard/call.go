@@ -75,15 +75,21 @@ func (call *guardedCall) receiveRequest(request proto.Message) (byteCount int64,
 	budgets := call.server.options.Budgets
 	var encoded EncodedMessage
 	defer func() { call.connection.RecordMessage(len(encoded)) }()
-	err = call.connection.receiveUnary(call.Context(), call.guard, func() error {
-		if err := call.ServerStream.RecvMsg(&encoded); err != nil {
+	guard, maxWait := call.guard, MaxBudgetWait
+	guard.IsUrgent = guard.IsUrgent && call.connection.unaryReceives.GetFree() <= 0
+	if guard.IsUrgent {
+		call.isExtraStream, maxWait = true, 0
+	}
+	err = call.connection.receiveUnary(call.Context(), guard, func() (err error) {
+		encoded, err = call.receiveStreamMessage()
+		if err != nil {
 			return err
 		}
 		if failure := call.checkSize(encoded); failure != nil {
 			return failure
 		}
 		var failure *pb.Error
-		call.reservedBytes, failure = budgets.ReserveMemory(call.connection.user, request, encoded, budgets.getUptime()+MaxBudgetWait)
+		call.reservedBytes, failure = budgets.ReserveMemory(call.connection.user, request, encoded, budgets.getUptime()+maxWait)
 		if failure == nil {
 			failure = decodeMessage(encoded, request)
 		}

@@ -60,8 +60,10 @@ type MeteredConnection struct {
 	outbound outboundMeter
 	// These allow maxReceiveCount calls each. unaryReceives is for the unary methods other than Write.
 	writeReceives, unaryReceives, streamReceives limiter.Limiter
-	lifetime                                     context.Context
-	cancel                                       context.CancelFunc
+	// urgentReceives allows one call of a method with IsUrgent.
+	urgentReceives limiter.Limiter
+	lifetime       context.Context
+	cancel         context.CancelFunc
 
 	mutex         sync.Mutex
 	bufferedBytes int
@@ -85,6 +87,7 @@ type meteredAddress struct {
 func newMeteredConnection(connection net.Conn, inbound *InboundBudget, responses *ResponseBudget) *MeteredConnection {
 	metered := &MeteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{})}
 	metered.writeReceives.Limit, metered.unaryReceives.Limit, metered.streamReceives.Limit = maxReceiveCount, maxReceiveCount, maxReceiveCount
+	metered.urgentReceives.Limit = 1
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
 	metered.outbound.budget = responses
 	// gRPC closes a connection whose read fails.
@@ -196,6 +199,8 @@ func (connection *MeteredConnection) receiveUnary(ctx context.Context, guard Met
 	receives, maxOverflowCount := &connection.unaryReceives, 2
 	if guard.HasOwnReceiveQueue {
 		receives, maxOverflowCount = &connection.writeReceives, 1
+	} else if guard.IsUrgent {
+		receives = &connection.urgentReceives
 	}
 	for range maxOverflowCount {
 		err := receives.AcquireUnless(ctx, connection.getOverflow(), nil, 1)

@@ -31,6 +31,8 @@ type Method struct {
 	ValidatesOwnText bool
 	// HasOwnReceiveQueue keeps the method's unfinished requests from delaying the connection's other unary calls.
 	HasOwnReceiveQueue bool
+	// IsUrgent lets one request at a time pass a full queue. It fails instead of waiting for memory, and if its connection overflows.
+	IsUrgent bool
 }
 
 // Methods maps full method names to their guards.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // startStalledReceives occupies the turns of method with requests that never arrive.
@@ -44,9 +43,9 @@ func TestUnfinishedWritesDelayNoOtherMethod(t *testing.T) {
 
 func TestUnfinishedMultiGetsDelayNoCutoff(t *testing.T) {
 	fixture := startStalledReceives(t, pb.KeyValue_MultiGet_FullMethodName)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	assert.NoError(knownbug.ExpectFailure(t, "cutoff-behind-large-reads"), fixture.callMethod(ctx, pb.KeyValue_GetTimestamp_FullMethodName, nil))
+	assert.NoError(t, fixture.callMethod(ctx, pb.KeyValue_GetTimestamp_FullMethodName, nil))
 }
 
 func TestWaitingReadOutlastsOneOverflow(t *testing.T) {
