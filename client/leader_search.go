@@ -20,10 +20,12 @@ type leaderSearch struct {
 	// sentCall is in flight, or nil. The next retry follows at nextTime in either case.
 	sentCall            *call
 	startTime, nextTime time.Duration
+	// hasLeader is set from a successful retry, which returns no route, until the next failure.
+	hasLeader bool
 }
 
-// leaderSearches is indexed by the route under which the calls have failed.
-type leaderSearches map[*pb.Route]*leaderSearch
+// leaderSearches is indexed by shard ID.
+type leaderSearches map[uint64]*leaderSearch
 
 // isLeaderless reports whether the last attempt of delayed failed for lack of a leader.
 func isLeaderless(delayed *call) bool {
@@ -33,11 +35,12 @@ func isLeaderless(delayed *call) bool {
 
 // reserveRetry returns now if delayed must be dispatched, and otherwise the time of the next retry.
 func (searches leaderSearches) reserveRetry(delayed *call, now time.Duration) time.Duration {
-	search := searches[delayed.retry.GetRoute()]
+	shardID := delayed.retry.GetRoute().GetShard().GetId()
+	search := searches[shardID]
 	if search == nil {
 		search = &leaderSearch{startTime: now}
-		searches[delayed.retry.GetRoute()] = search
-	} else if now < search.nextTime {
+		searches[shardID] = search
+	} else if now < search.nextTime && !search.hasLeader {
 		return search.nextTime
 	}
 	search.sentCall, search.nextTime = delayed, now+routing.StallTimeout
@@ -47,11 +50,19 @@ func (searches leaderSearches) reserveRetry(delayed *call, now time.Duration) ti
 
 // recordFailures starts the backoff of each search whose call is in failedCalls, and forgets the unused searches.
 func (searches leaderSearches) recordFailures(failedCalls []*call, now time.Duration) {
-	maps.DeleteFunc(searches, func(_ *pb.Route, search *leaderSearch) bool { return now-search.nextTime > routing.MaxBackoff })
+	maps.DeleteFunc(searches, func(_ uint64, search *leaderSearch) bool { return now-search.nextTime > routing.MaxBackoff })
 	for _, failed := range failedCalls {
-		if search := searches[failed.retry.GetRoute()]; search != nil && search.sentCall == failed {
+		search := searches[failed.retry.GetRoute().GetShard().GetId()]
+		if search != nil && (search.sentCall == failed || search.hasLeader && isLeaderless(failed)) {
 			backoff := min(minSearchBackoff+(now-search.startTime)/searchBackoffDivisor, maxSearchBackoff)
-			search.sentCall, search.nextTime = nil, now+routing.AddJitter(backoff, rand.Float64())
+			search.sentCall, search.hasLeader, search.nextTime = nil, false, now+routing.AddJitter(backoff, rand.Float64())
 		}
+	}
+}
+
+// recordRecovery follows a successful retry under route.
+func (searches leaderSearches) recordRecovery(route *pb.Route) {
+	if search := searches[route.GetShard().GetId()]; search != nil {
+		search.hasLeader = true
 	}
 }

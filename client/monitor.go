@@ -129,6 +129,7 @@ func (monitor *monitor) run() {
 		monitor.arrived, monitor.probeResults, monitor.isStopped = nil, nil, isStopped
 		for route, count := range monitor.recoveryCounts {
 			monitor.retryCounts[route] -= count * retriesPerRecovery
+			monitor.leaderSearches.recordRecovery(route)
 		}
 		clear(monitor.recoveryCounts)
 		monitor.mutex.Unlock()
