@@ -26,6 +26,8 @@ const (
 	// After a failure or a return, promptRunCount further runs plan transfers. Their interval lets heartbeats show each result.
 	promptRunCount    = 12
 	promptRunInterval = 250 * time.Millisecond
+	// A run lists all replicas, so a node with more than replicasPerPromptRun has fewer runs.
+	replicasPerPromptRun = 1024
 )
 
 // getLoad returns the node's load and its full capacity, or no capacity if it should lead no data shard.
@@ -89,20 +91,22 @@ func (balancer *Balancer) startPromptRuns() {
 }
 
 func (balancer *Balancer) runPromptly() {
-	balancer.remainingPromptRuns--
+	replicas := balancer.options.Store.ListReplicas()
+	intervalCount := 1 + len(replicas)/replicasPerPromptRun
+	balancer.remainingPromptRuns = max(0, balancer.remainingPromptRuns-intervalCount)
 	if balancer.remainingPromptRuns > 0 {
-		balancer.options.Clock.Schedule(promptRunInterval, balancer.runPromptly)
+		balancer.options.Clock.Schedule(time.Duration(intervalCount)*promptRunInterval, balancer.runPromptly)
 	}
-	shards := slices.DeleteFunc(balancer.updateLeaderships(), balancer.isUnsettled)
+	shards := slices.DeleteFunc(balancer.updateLeaderships(replicas), balancer.isUnsettled)
 	if balancer.clusterLoad != nil && balancer.offerCount == 0 {
 		balancer.unevenRuns = unevenRunCount
 		balancer.offerTransfers(balancer.planTransfers(shards), func() {})
 	}
 }
 
-// updateLeaderships tells the meter which shards the node leads, and returns all but the directory's.
-func (balancer *Balancer) updateLeaderships() []store.ReplicaInfo {
-	replicas, mean := balancer.options.Store.ListReplicas(), balancer.getMeanLoad()
+// updateLeaderships tells the meter which of replicas lead, and returns all of those but the directory's.
+func (balancer *Balancer) updateLeaderships(replicas []store.ReplicaInfo) []store.ReplicaInfo {
+	mean := balancer.getMeanLoad()
 	balancer.meter.updateLeaderships(replicas, mean.RequestRate/max(mean.LeaderCount, 1))
 	return slices.DeleteFunc(replicas, func(replica store.ReplicaInfo) bool {
 		return !replica.IsLeader || replica.Descriptor.GetShardID() == identity.DirectoryShardID
@@ -118,7 +122,7 @@ func canSucceed(leader *store.ReplicaInfo, node identity.NodeID) bool {
 // Evacuate offers every leadership of a data shard to its least utilized voter, and then calls done.
 func (balancer *Balancer) Evacuate(done func()) {
 	balancer.evacuationCount++
-	balancer.offerTransfers(balancer.planTransfers(balancer.updateLeaderships()), func() {
+	balancer.offerTransfers(balancer.planTransfers(balancer.updateLeaderships(balancer.options.Store.ListReplicas())), func() {
 		balancer.evacuationCount--
 		done()
 	})
