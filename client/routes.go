@@ -163,9 +163,15 @@ func (client *Client) updateRoutes(source *binding, routes []*pb.Route) {
 
 // mergeRoutes updates the cache. The caller holds routeMutex for writing.
 func (client *Client) mergeRoutes(routes []*pb.Route) {
-	if client.routes.UpdateAll(routes) {
-		client.routeVersion.Add(1)
-		notifyChannel(client.monitor.wake)
+	if !client.routes.UpdateAll(routes) {
+		return
+	}
+	client.routeVersion.Add(1)
+	notifyChannel(client.monitor.wake)
+	for _, route := range routes { // A restarted node leads again sooner than a backoff ends.
+		if leader := client.connections[identity.NodeID(route.LeaderNodeId)]; leader != nil && !leader.isUp() {
+			notifyChannel(leader.reconnect)
+		}
 	}
 }
 

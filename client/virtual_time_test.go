@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,4 +152,29 @@ func TestLeaderlessShardGetsOneRetryAtATime(t *testing.T) {
 		defer cluster.mutex.Unlock()
 		require.Less(t, cluster.followerRefusalCount-callCount, 400, "each call may retry once more after a success")
 	})
+}
+
+func TestClientReconnectsAtOnceToANodeThatLeadsAgain(t *testing.T) {
+	for index := range 10 {
+		runInVirtualTime(t, func(t *testing.T) {
+			cluster := startVirtualCluster(t, acknowledgeWrite)
+			restartTime := time.Now().Add(2*time.Second + time.Duration(index)*50*time.Millisecond)
+			refuseStreams := func(ctx context.Context, description *grpc.StreamDesc, channel *grpc.ClientConn, method string,
+				openStream grpc.Streamer, options ...grpc.CallOption,
+			) (grpc.ClientStream, error) {
+				if strings.HasSuffix(channel.Target(), cluster.addresses[1].Address) && time.Now().Before(restartTime) {
+					return nil, net.ErrClosed
+				}
+				return openStream(ctx, description, channel, method, options...)
+			}
+			cluster.electLeader(2)
+			client := cluster.dial(t, Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(refuseStreams)}})
+			cluster.electLeader(1)
+			require.NoError(t, <-startPut(t.Context(), client))
+			time.Sleep(time.Until(restartTime))
+			cluster.electLeader(2)
+			require.NoError(t, <-startPut(t.Context(), client))
+			require.Less(t, time.Since(restartTime), 50*time.Millisecond)
+		})
+	}
 }
