@@ -74,3 +74,5 @@ Five local processes on a busy machine, one run each.
 ## What testing found
 
 - The first driver counted its wait for a lazy follower against the 200 ms of the drain, and cancelled at once.
+- `CANCEL` flushed the target like a split. Disks that filled during the copy therefore cancelled the merge and could not apply that step, and neither shard
+  served a read. Now the next checkpoint drops the copy. `BEGIN` still flushes, [as a split does](bugs/split-blocks-full-follower.md).

@@ -17,6 +17,8 @@ type Checkpoint struct {
 	gcThreshold hlc.Timestamp
 	// deleteThreshold is at most gcThreshold.
 	deleteThreshold hlc.Timestamp
+	// The checkpoint has no keys outside spanLimit.
+	spanLimit keyspan.Span
 	// buffers and added hold what the published checkpoint lacks.
 	buffers     []*writeBuffer
 	added       []tombstone.Tombstone
@@ -28,7 +30,7 @@ type Checkpoint struct {
 // may be in flight; one whose Publish failed may be abandoned. highestTimestamp is the highest that
 // the writer has applied: a threshold above it is lowered, because later writes may be below that.
 func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp hlc.Timestamp) *Checkpoint {
-	checkpoint := &Checkpoint{tree: tree, metadata: metadata, segments: tree.metadataSegments}
+	checkpoint := &Checkpoint{tree: tree, metadata: metadata, segments: tree.metadataSegments, spanLimit: tree.spanLimit}
 	tree.isFlushUrgent.Store(false)
 	tree.tombstoneMutex.Lock()
 	defer tree.tombstoneMutex.Unlock()
@@ -57,7 +59,7 @@ func (checkpoint *Checkpoint) Publish() error {
 	if view == nil {
 		return ErrClosed
 	}
-	builder, flushed, err := checkpoint.flushBuffers(view.version, keyspan.Span{})
+	builder, flushed, err := checkpoint.flushBuffers(view.version, checkpoint.spanLimit)
 	defer builder.releaseTable()
 	if err != nil {
 		return err
@@ -117,12 +119,17 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 		return ErrClosed
 	}
 	defer view.Release()
-	spec := TreeSpec{tree.shardID, tree.replicaID, view.span, checkpoint.metadata}
-	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, view.version, spec)
-	change.Checkpoint.TombstoneBatches = encodeTombstones(checkpoint.added)
-	staged := tree.engine.stageVersion(view.record, change, slices.Concat(view.tables, flushed), checkpoint.tombstones)
+	spec := TreeSpec{tree.shardID, tree.replicaID, view.span.Intersect(checkpoint.spanLimit), checkpoint.metadata}
+	stageCheckpoint, isNarrowed := checkpoint.stageAdvance, !spec.Span.Equal(view.span)
+	if isNarrowed {
+		stageCheckpoint = checkpoint.stageChild
+	}
+	staged := stageCheckpoint(view.version, spec, flushed)
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err
+	}
+	if isNarrowed {
+		tree.splitCount.Add(1)
 	}
 	isFiltered := staged.version.filterTombstones()
 
@@ -130,12 +137,18 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 	defer tree.tombstoneMutex.Unlock()
 	tree.unpublished = slices.Clone(tree.unpublished[len(checkpoint.added):])
 	var replacement **tombstone.Index
-	if isFiltered {
+	if isFiltered || isNarrowed {
 		index := staged.version.published.Insert(tree.unpublished)
 		replacement = &index
 	}
 	tree.installVersion(staged.version, len(checkpoint.buffers), replacement)
 	return nil
+}
+
+func (checkpoint *Checkpoint) stageAdvance(base *version, spec TreeSpec, flushed []liveTable) stagedVersion {
+	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, base, spec)
+	change.Checkpoint.TombstoneBatches = encodeTombstones(checkpoint.added)
+	return base.engine.stageVersion(base.record, change, slices.Concat(base.tables, flushed), checkpoint.tombstones)
 }
 
 // filterTombstones removes the dropped tombstones from the index of a version that is not

@@ -138,6 +138,16 @@ func (tree *Tree) ExtendSpan(spec TreeSpec, gcThreshold, highestTimestamp hlc.Ti
 	return err
 }
 
+// LimitSpan undoes ExtendSpan without I/O. The tree keeps its span, and the keys outside span, until its next checkpoint or
+// split, which must precede another ExtendSpan. It belongs to the writer.
+func (tree *Tree) LimitSpan(span keyspan.Span) { tree.spanLimit = span }
+
+// ExceedsSpan reports whether the tree's span has keys outside span.
+func (tree *Tree) ExceedsSpan(span keyspan.Span) bool {
+	view := tree.peekView()
+	return view != nil && !span.ContainsSpan(view.span)
+}
+
 // ListTombstonesAbove returns the tombstones that committed above timestamp, which is at least the GC threshold. It does no I/O.
 func (tree *Tree) ListTombstonesAbove(timestamp hlc.Timestamp) []tombstone.Tombstone {
 	if view := tree.peekView(); view != nil {

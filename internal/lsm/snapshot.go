@@ -68,7 +68,9 @@ func (checkpoint *Checkpoint) OpenSnapshot() *SnapshotReader {
 func (reader *SnapshotReader) GetMetadata() []byte { return reader.checkpoint.metadata }
 
 // GetSpan returns the checkpoint's span.
-func (reader *SnapshotReader) GetSpan() keyspan.Span { return reader.base.span }
+func (reader *SnapshotReader) GetSpan() keyspan.Span {
+	return reader.base.span.Intersect(reader.checkpoint.spanLimit)
+}
 
 // ReadChunk returns the next chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
 func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
@@ -77,9 +79,13 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 		return nil, false, errors.New("read snapshot: the reader is closed")
 	}
 	if reader.entries == nil {
+		span := reader.GetSpan()
+		if !span.Equal(base.span) {
+			checkpoint.tombstones = checkpoint.tombstones.Clip(span)
+		}
 		reader.tombstones = listTombstonesAbove(checkpoint.tombstones, checkpoint.gcThreshold)
 		reader.entries = openGarbageFilter(mergeInput{
-			buffers: checkpoint.buffers, tables: base.tables, tombstones: checkpoint.tombstones, span: base.span, timestamp: checkpoint.gcThreshold,
+			buffers: checkpoint.buffers, tables: base.tables, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold,
 		}, checkpoint.deleteThreshold, nil)
 	}
 	var rawBytes uint64

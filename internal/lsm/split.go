@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -68,7 +69,7 @@ func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp h
 	tree.splitCount.Add(1)
 	tree.tombstoneMutex.Lock()
 	defer tree.tombstoneMutex.Unlock()
-	tree.unpublished = nil
+	tree.unpublished, tree.spanLimit = nil, keyspan.Span{}
 	tree.installVersion(staged[0].version, len(checkpoint.buffers), &staged[0].version.published)
 	trees := []*Tree{tree}
 	for _, child := range staged[1:] {

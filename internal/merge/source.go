@@ -64,6 +64,9 @@ func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, 
 	}
 	leader.PauseGC(gcPauseDuration)
 	switch {
+	case leader.GetMachine().GetTree().ExceedsSpan(state.GetStoredSpan()):
+		leader.RequestCheckpoint()
+		fail(newConflict("shard %d still stores the copy of a cancelled merge", id))
 	case read.Freezes && !state.IsFrozen() && !leader.DrainCommands(drainDuration), read.Freezes && len(state.Receipts) > 0:
 		fail(newConflict("shard %d has an unresolved write or an unpublished receipt", id))
 	case read.Freezes && !state.IsFrozen():

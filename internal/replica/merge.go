@@ -182,8 +182,12 @@ func (replica *Replica) SetShardLookup(hasShard func(identity.ShardID) bool) {
 // adoptMergeStep reports whether the descriptor that the replica has just applied comes from a merge step.
 func (replica *Replica) adoptMergeStep() bool {
 	kind := replica.machine.TakeAppliedMergeStep()
-	if kind == shardpb.MergeStep_KIND_BEGIN || kind == shardpb.MergeStep_KIND_CANCEL {
+	switch kind {
+	case shardpb.MergeStep_KIND_BEGIN:
 		replica.checkpoint.published = replica.state
+	case shardpb.MergeStep_KIND_CANCEL:
+		replica.checkpoint.isRequested = true
+	default:
 	}
 	return kind != shardpb.MergeStep_KIND_UNSPECIFIED
 }

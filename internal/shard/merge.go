@@ -43,6 +43,7 @@ func (state *State) IsCopying() bool { return state.Merge.GetPhase() == MergeCop
 func (state *State) HasUnresolvedWrites() bool { return len(state.Pending)+len(state.Prepared) > 0 }
 
 // GetStoredSpan returns the span of the shard's tree, which includes the keys that it is copying.
+// After a cancellation, the tree keeps those until its next checkpoint.
 func (state *State) GetStoredSpan() keyspan.Span {
 	if state.IsCopying() {
 		return keyspan.Span{Start: state.Descriptor.Start, End: state.Merge.Source.End}
@@ -116,15 +117,15 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 	switch step.Kind {
 	case shardpb.MergeStep_KIND_BEGIN:
 		next.Merge = &shardpb.Merge{Id: uint64(timestamp), Phase: MergeCopying, Source: step.Source}
-		err = machine.changeStoredSpan(&next)
+		err = machine.extendStoredSpan(&next)
 	case shardpb.MergeStep_KIND_COPY:
 		err = machine.tree.AddCopy(chunk)
 	case shardpb.MergeStep_KIND_FINISH:
 		next.Merge.Phase = MergeFinished
 		err = errors.Join(machine.tree.AddCopy(chunk), machine.addSourceMetadata(&next, step.SourceMetadata))
-	case shardpb.MergeStep_KIND_CANCEL:
+	case shardpb.MergeStep_KIND_CANCEL: // A full disk causes this step, so it must need no space.
 		next.Merge.Phase = MergeCancelled
-		err = machine.changeStoredSpan(&next)
+		machine.tree.LimitSpan(next.GetStoredSpan())
 	case shardpb.MergeStep_KIND_FREEZE:
 		next.Merge.Phase, next.Merge.FreezeTimestamp = MergeFrozen, uint64(timestamp)
 		next.exposeToAllNodes(timestamp)
@@ -153,14 +154,16 @@ func (machine *Machine) TakeAppliedMergeStep() (kind shardpb.MergeStep_Kind) {
 	return kind
 }
 
-// changeStoredSpan checkpoints next, whose stored span differs from the tree's.
-func (machine *Machine) changeStoredSpan(next *State) (err error) {
+// extendStoredSpan checkpoints next, which begins a copy. It first drops what remains of a cancelled one.
+func (machine *Machine) extendStoredSpan(next *State) (err error) {
 	machine.stageSegments()
-	spec := makeTreeSpec(machine.tree.GetReplicaID(), next, &machine.results)
-	if next.IsCopying() {
-		err = machine.tree.ExtendSpan(spec, next.GCThreshold, next.HighestTimestamp)
-	} else {
-		_, err = machine.tree.Split([]lsm.TreeSpec{spec}, next.GCThreshold, next.HighestTimestamp)
+	tree, previous := machine.tree, machine.GetState()
+	if tree.ExceedsSpan(previous.GetStoredSpan()) {
+		spec := makeTreeSpec(tree.GetReplicaID(), previous, &machine.results)
+		_, err = tree.Split([]lsm.TreeSpec{spec}, previous.GCThreshold, previous.HighestTimestamp)
+	}
+	if err == nil {
+		err = tree.ExtendSpan(makeTreeSpec(tree.GetReplicaID(), next, &machine.results), next.GCThreshold, next.HighestTimestamp)
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, lsm.ErrKeysPastEnd) {
 		return fmt.Errorf("%w: %w", ErrSplitNeedsSpace, err)

@@ -157,6 +157,29 @@ func TestMergeRestoresNoRowFromASharedTable(t *testing.T) {
 	assert.NotEmpty(t, fixture.readKey(firstShardID, "a", fixture.clock))
 }
 
+func TestMergeRestoresNoRowFromACancelledCopy(t *testing.T) {
+	for _, hasCheckpoint := range []bool{false, true} {
+		fixture := newMergeFixture(t, 0)
+		fixture.splitTarget()
+		fixture.putKey("x")
+		fixture.beginMerge()
+		fixture.copyPass(func() {})
+		fixture.putKey("a")
+		fixture.requireStep(firstShardID, shardpb.MergeStep_KIND_CANCEL)
+		fixture.requireStep(firstShardID, shardpb.MergeStep_KIND_FORGET)
+		if hasCheckpoint {
+			fixture.buffering.writeCheckpoint(firstShardID)
+		}
+		tree := fixture.buffering.machines[firstShardID].GetTree()
+		require.Equal(t, !hasCheckpoint, tree.ExceedsSpan(fixture.getState(firstShardID).GetStoredSpan()))
+		fixture.purgeKey("x")
+		fixture.advanceGC(fixture.sourceID, fixture.clock)
+		fixture.mergeShards()
+		assert.Empty(t, fixture.readKey(firstShardID, "x", fixture.clock))
+		assert.NotEmpty(t, fixture.readKey(firstShardID, "a", fixture.clock))
+	}
+}
+
 func TestRetryAfterAMergeRestoresNoPurgedRow(t *testing.T) {
 	fixture := newMergeFixture(t, 0)
 	fixture.splitTarget()
