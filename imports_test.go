@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/workload", "internal/local", "internal/server"},
 	{"client", "internal/node"},
 	{"internal/load"},
-	{"internal/purge", "internal/access"},
+	{"internal/purge", "internal/access", "internal/ratelimit"},
 	{"internal/coordinator", "internal/directory"},
 	{"internal/merge"},
 	{"internal/store", "internal/placement"},

@@ -205,7 +205,8 @@ func (call *call) handleResponse(response *pb.Response) {
 		}
 		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
 		call.handleFailure(&pb.Error{
-			Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp, HasBacklog: failure.HasBacklog,
+			Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp,
+			HasBacklog: failure.HasBacklog, IsRateLimited: failure.IsRateLimited,
 		})
 		return
 	}
@@ -227,7 +228,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
-	} else if !isRetryable || failure.HasBacklog && call.mustShed(call.client.getTime()) {
+	} else if !isRetryable || (failure.HasBacklog || failure.IsRateLimited) && call.mustShed(call.client.getTime()) {
 		call.fail(nil)
 		return
 	}

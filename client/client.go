@@ -75,8 +75,9 @@ type Client struct {
 	monitor    *monitor
 
 	pendingCalls, pendingBytes atomic.Int64
-	overload                   overloadDetector
-	cutoffs                    cutoffBatcher
+	// The backlog behind rate limits has its own detector, so that it fails no call for another span.
+	overload, rateLimitOverload overloadDetector
+	cutoffs                     cutoffBatcher
 
 	// binding is that of new calls. It changes under routeMutex.
 	binding atomic.Pointer[binding]

@@ -72,7 +72,11 @@ func (detector *overloadDetector) recordPendingLimit(now time.Duration) {
 
 // mustShed records that call has met a backlog, and reports whether it fails for that. One that may have had an effect continues.
 func (call *call) mustShed(now time.Duration) bool {
-	if !call.client.overload.recordBacklog(now, call.client.pendingCalls.Load()) || call.hasClaim || call.mayHoldName {
+	detector := &call.client.overload
+	if call.retry.GetLastFailure().GetIsRateLimited() {
+		detector = &call.client.rateLimitOverload
+	}
+	if !detector.recordBacklog(now, call.client.pendingCalls.Load()) || call.hasClaim || call.mayHoldName {
 		return false
 	}
 	return call.retry.GetLastFailure() == nil || call.retry.GetFinalError(true).Code == pb.ErrorCode_ERROR_CODE_OVERLOADED

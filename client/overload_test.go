@@ -49,3 +49,16 @@ func TestResponseThatPassesTheNodesQueueMovesTheWindowByOne(t *testing.T) {
 	pending.removeAnswered(&pb.Response{Tag: 98, Error: &pb.Error{HasBacklog: true}})
 	require.EqualValues(t, 2, pending.window.startTag)
 }
+
+func TestRateLimitAffectsNoOtherCall(t *testing.T) {
+	limited, failure := &call{client: &Client{}}, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED, IsRateLimited: true}
+	limited.retry.RecordFailure(failure)
+	var window sendWindow
+	for now := time.Second; !limited.mustShed(now); now += time.Millisecond {
+		require.Less(t, now, 5*time.Second)
+		require.False(t, limited.client.overload.hasBacklog(now))
+		limited.client.pendingCalls.Add(1)
+		window.recordResponse(0, 1, failure)
+	}
+	require.GreaterOrEqual(t, window.getSize(), initialWindowSize)
+}

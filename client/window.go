@@ -38,7 +38,7 @@ func (window *sendWindow) setSize(size int) {
 // recordResponse halves the window once per overload, and otherwise widens it. failure is nil for a success.
 func (window *sendWindow) recordResponse(tag, unsentTag uint64, failure *pb.Error) {
 	switch {
-	case failure.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED:
+	case failure.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED || failure.IsRateLimited:
 		window.reduction = max(window.reduction-1, (initialWindowSize-maxWindowSize)*responsesPerIncrease)
 	case tag < window.reducedTag:
 	case failure.HasBacklog: // Halving the unused part of the window would not relieve the node.

@@ -547,8 +547,10 @@ type ClusterStatus struct {
 	IsRecoveryUnfinished bool `protobuf:"varint,45,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
 	// The number of voters of each shard. A warning names the exceptions in a cluster that was upgraded while it grew.
 	ReplicationFactor uint32 `protobuf:"varint,20,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of spans with a rate limit.
+	RateLimitCount uint32 `protobuf:"varint,31,opt,name=rate_limit_count,json=rateLimitCount,proto3" json:"rate_limit_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -675,6 +677,13 @@ func (x *ClusterStatus) GetIsRecoveryUnfinished() bool {
 func (x *ClusterStatus) GetReplicationFactor() uint32 {
 	if x != nil {
 		return x.ReplicationFactor
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRateLimitCount() uint32 {
+	if x != nil {
+		return x.RateLimitCount
 	}
 	return 0
 }
@@ -1801,7 +1810,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0eis_at_recovery\x18. \x01(\bR\fisAtRecovery\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\x8f\x05\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xb9\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1819,7 +1828,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x124\n" +
 	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x12-\n" +
-	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\"\x81\x04\n" +
+	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\x12(\n" +
+	"\x10rate_limit_count\x18\x1f \x01(\rR\x0erateLimitCount\"\x81\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +

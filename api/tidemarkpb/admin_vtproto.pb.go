@@ -534,6 +534,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.RateLimitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RateLimitCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ReplicationFactor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationFactor))
 		i--
@@ -1855,6 +1862,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.ReplicationFactor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicationFactor))
+	}
+	if m.RateLimitCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RateLimitCount))
 	}
 	if m.IsRecoveryUnfinished {
 		n += 3
@@ -3844,6 +3854,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicationFactor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateLimitCount", wireType)
+			}
+			m.RateLimitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RateLimitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8001,6 +8030,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicationFactor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateLimitCount", wireType)
+			}
+			m.RateLimitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RateLimitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

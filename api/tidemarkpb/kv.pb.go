@@ -2231,7 +2231,9 @@ type Error struct {
 	// REQUEST_EXPIRED of a write: if not zero, the timestamp that a new ID needs.
 	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// OVERLOADED: set if requests arrive faster than the node can start them, and the caller sends more than an equal share.
-	HasBacklog    bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	// OVERLOADED: set if the rate limit of a span refused the request, and the node has capacity for others.
+	IsRateLimited bool `protobuf:"varint,6,opt,name=is_rate_limited,json=isRateLimited,proto3" json:"is_rate_limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2299,13 @@ func (x *Error) GetTimestamp() uint64 {
 func (x *Error) GetHasBacklog() bool {
 	if x != nil {
 		return x.HasBacklog
+	}
+	return false
+}
+
+func (x *Error) GetIsRateLimited() bool {
+	if x != nil {
+		return x.IsRateLimited
 	}
 	return false
 }
@@ -3001,14 +3010,15 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\x12>\n" +
-	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xb8\x01\n" +
+	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xe0\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vhas_backlog\x18\x05 \x01(\bR\n" +
-	"hasBacklog\"r\n" +
+	"hasBacklog\x12&\n" +
+	"\x0fis_rate_limited\x18\x06 \x01(\bR\risRateLimited\"r\n" +
 	"\x11ReplicaDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +

@@ -172,9 +172,10 @@ func (connection *failoverConnection) sendWithFence(ctx context.Context, method 
 	}
 }
 
-// isClusterChange reports whether method changes roles, nodes, shards or the cluster's version.
+// isClusterChange reports whether method changes roles, rate limits, nodes, shards or the cluster's version.
 func isClusterChange(method string) bool {
 	return strings.HasPrefix(method, "/"+pb.Fleet_ServiceDesc.ServiceName+"/") && !pb.IsReadOnlyMethod(method) ||
+		method == pb.RateLimits_SetRateLimit_FullMethodName || method == pb.RateLimits_RemoveRateLimit_FullMethodName ||
 		method == pb.Roles_ChangeRole_FullMethodName || method == pb.Admin_FinalizeVersion_FullMethodName
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/load"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/ratelimit"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -81,6 +82,7 @@ type Node struct {
 	Directory   *directory.Directory
 	Purges      *purge.Service
 	Access      *access.Gate
+	RateLimits  *ratelimit.Enforcer
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and SystemRoutes the system shards.
@@ -138,6 +140,9 @@ func Start(config Config) (*Node, error) {
 		NodeID: nodeID, Loop: config.Loop, Store: node.Store, Coordinator: node.Coordinator, Directory: node.Directory, Logger: config.Logger,
 	})
 	node.Coordinator.SetAuthorizer(node.Access)
+	node.RateLimits = ratelimit.New(ratelimit.Options{
+		Loop: config.Loop, Directory: node.Directory, Endpoint: node.Endpoint, Routes: node.Routes, Logger: config.Logger,
+	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
@@ -181,6 +186,12 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
+	if node.RateLimits.HasLimits() {
+		respond = node.RateLimits.AdmitRequest(request, respond)
+		if respond == nil {
+			return
+		}
+	}
 	if request.Write.IsPurge() {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {

@@ -54,6 +54,8 @@ func listOppositeChanges() [][2]changeCall {
 	transferLeader := func(node uint32) changeCall {
 		return changeCall{pb.Fleet_TransferLeader_FullMethodName, &pb.TransferLeaderRequest{ShardId: 2, NodeId: node}}
 	}
+	setLimit := changeCall{pb.RateLimits_SetRateLimit_FullMethodName, &pb.SetRateLimitRequest{Limit: &pb.RateLimit{Span: span, RowsPerSecond: 9}}}
+	removeLimit := changeCall{pb.RateLimits_RemoveRateLimit_FullMethodName, &pb.RemoveRateLimitRequest{Span: span}}
 	return [][2]changeCall{
 		{releaseHold, createHold},
 		{createHold, releaseHold},
@@ -69,6 +71,8 @@ func listOppositeChanges() [][2]changeCall {
 		{changeRole(pb.ChangeRoleRequest_ACTION_REMOVE), changeRole(pb.ChangeRoleRequest_ACTION_ADD)},
 		{changeRole(pb.ChangeRoleRequest_ACTION_ADD), changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)},
 		{setState(pb.NodeState_NODE_STATE_DECOMMISSIONING), setState(pb.NodeState_NODE_STATE_ACTIVE)},
+		{setLimit, removeLimit},
+		{removeLimit, setLimit},
 		{drainNode(true), drainNode(false)},
 		{drainNode(false), drainNode(true)},
 		{moveReplica(1, 6), moveReplica(6, 1)},

@@ -183,6 +183,11 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 	if cluster.IsRecoveryUnfinished {
 		cluster.Warnings = append(cluster.Warnings, "no purge becomes erased, and a new purge name needs --cutoff, until 'tidemark recover finish'")
 	}
+	rateLimits, err := backend.ReadOnLoop(ctx, server.Loop, server.Node.RateLimits.GetStats)
+	if err != nil {
+		return nil, err
+	}
+	cluster.RateLimitCount = uint32(rateLimits.LimitCount)
 	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
 	for _, node := range nodes {
 		node.Replicas = nil

@@ -1,4 +1,5 @@
-// Package admin implements the Admin, Fleet, Purges, Loads, Roles and Health services. Each service's file declares its guards.
+// Package admin implements the Admin, Fleet, Purges, Loads, Roles, RateLimits and Health services.
+// Each service's file declares its guards.
 package admin
 
 import (
@@ -26,5 +27,6 @@ func (server *Server) RegisterServices() {
 	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
 	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
 	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
+	pb.RegisterRateLimitsServer(newRegistrar(rateLimitMethods), &rateLimitService{server: server})
 	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{poller: healthPoller{getStatus: server.getServingStatus}})
 }

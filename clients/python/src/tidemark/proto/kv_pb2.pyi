@@ -401,18 +401,20 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog")
+    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HAS_BACKLOG_FIELD_NUMBER: _ClassVar[int]
+    IS_RATE_LIMITED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     timestamp: int
     has_backlog: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ...) -> None: ...
+    is_rate_limited: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ..., is_rate_limited: bool = ...) -> None: ...
 
 class ReplicaDescriptor(_message.Message):
     __slots__ = ("id", "role", "replaces_id")
