@@ -243,7 +243,7 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 	// A file without the expected ID may hold rows of any age, so the checkpoint's watermark does not apply to it.
 	var openError error
 	for index, live := range tables {
-		err := engine.openReferencedTable(live.file, record.Tables[index], getRecordSpan(record))
+		err := engine.openReferencedTable(live.file, record.Tables[index])
 		if openError = cmp.Or(openError, err); err == nil {
 			engine.files.raiseWatermark(live.file, hlc.Timestamp(record.ErasedThrough))
 		}
@@ -267,8 +267,8 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
 }
 
-// openReferencedTable opens file unless it is open, and checks that it is the table that the checkpoint of span names.
-func (engine *Engine) openReferencedTable(file *tableFile, reference *manifestpb.Table, span keyspan.Span) (err error) {
+// openReferencedTable opens file unless it is open, and checks that it is the table that a checkpoint names.
+func (engine *Engine) openReferencedTable(file *tableFile, reference *manifestpb.Table) (err error) {
 	wasOpen := file.Table != nil
 	if !wasOpen {
 		file.Table, err = engine.tables.OpenRevision(file.number, int64(reference.Length))
@@ -281,7 +281,7 @@ func (engine *Engine) openReferencedTable(file *tableFile, reference *manifestpb
 	case wasOpen:
 		return nil
 	}
-	return engine.files.recoverRevisions(file, span)
+	return engine.files.recoverRevisions(file)
 }
 
 func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -94,8 +93,9 @@ func (set *fileSet) adoptRevision(revised *tableFile) {
 	set.indexWatermark(revised)
 }
 
-// recoverRevisions finds the other revisions that a crash has left in a file that was just opened. span contains their keys.
-func (set *fileSet) recoverRevisions(file *tableFile, span keyspan.Span) error {
+// recoverRevisions finds the other revisions that a crash has left in a file that was just opened. Their keys are unknown,
+// because the shard may have split since.
+func (set *fileSet) recoverRevisions(file *tableFile) error {
 	hasPrevious, hasLater, err := file.InspectFile()
 	if err != nil || !hasPrevious && !hasLater {
 		return err
@@ -104,7 +104,7 @@ func (set *fileSet) recoverRevisions(file *tableFile, span keyspan.Span) error {
 	defer set.mutex.Unlock()
 	set.untrimmed[file.number] = true
 	if hasPrevious {
-		file.previous = &tableFile{number: file.number, keys: span}
+		file.previous = &tableFile{number: file.number}
 		set.indexWatermark(file)
 	}
 	return nil
