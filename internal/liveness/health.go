@@ -51,6 +51,10 @@ var (
 // shedTime is long enough for a node that only has too many leaderships to recover before it has none.
 const shedTime = 4 * time.Second
 
+// diskDelayLifetime is for how many times its own length a disk delay remains a reference for the peers. Long delays recur
+// at long intervals, so among equally slow nodes the last ones to have had one would otherwise appear to be the only ones.
+const diskDelayLifetime = 8
+
 // healthReport is what a node tells its peers about itself.
 type healthReport struct {
 	// stall is the longest delay of the loop, which decays over Probation.
@@ -137,6 +141,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	own[signalDisk].sustained -= ownWait
 	own[signalRoundTrip].sustained -= ownWait + commonStall
 	own[signalRoundTrip].recent = max(0, own[signalRoundTrip].recent-commonStall)
+	own[signalDisk].recent = max(own[signalDisk].recent, min(report.recent[signalDisk], maxStall)-HeartbeatInterval/diskDelayLifetime)
 	var symptom Restriction
 	isSlow, limit := false, slowLimit
 	if report.isSlow() {

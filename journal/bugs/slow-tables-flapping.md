@@ -16,9 +16,10 @@ left `status` flapping on real devices, whose pauses lasted longer. A peak for t
 That limit of 10 s was at first kept beside the fix below. A model tester rejected it as a weaker promise: with three frozen volumes, `status` tolerated two more failures for 10.6 s instead of 3.6 s.
 
 **Fix:** The pause counts as disk delay by its peak of the last 10 to 20 s. A follower that has lagged within 20 s, which it reports with a new flag, succeeds a lagging
-leader only once that has lagged for 20 s. For `status`, a pause counts only while nothing is written to the tables.
+leader only once that has lagged for 20 s. A peer's delay remains a reference for eight times its length. For `status`, a pause counts only while nothing is written to the tables.
 
 **What is left:** `status` still alternates if single file operations take over 2 s. Until such an operation returns, it cannot be told from one that hangs.
+On 1 of 12 seeds, the first test below has five elections instead of at most four.
 
 **Test:** `TestEquallySlowFlushesCauseNoSeriesOfTransfers`, `TestLongPauseIsADiskFaultOnlyWithoutTableWrites` and
 `TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag` in `internal/store`. `TestSteadilySlowTablesReportAStableDiskFault` is expected to fail.
