@@ -24,7 +24,8 @@ func (group *Group) IsUncached(index uint64) bool {
 }
 
 // GetEntries returns the entries in [low, high) that fit in maxBytes, and at least one. The slice is valid until
-// the log changes. It reads uncached entries from the files. If that fails, it also calls OnFailure.
+// the log changes. It reads entries that are neither cached nor prefetched from the files.
+// If that fails, it also calls OnFailure.
 func (group *Group) GetEntries(low, high uint64, maxBytes int) ([]raft.Entry, error) {
 	if low <= group.baseIndex || low > high || high > group.GetLastIndex()+1 {
 		return nil, fmt.Errorf("the log of shard %d holds (%d, %d], not [%d, %d)", group.key.ShardID, group.baseIndex, group.GetLastIndex(), low, high)
@@ -36,6 +37,11 @@ func (group *Group) GetEntries(low, high uint64, maxBytes int) ([]raft.Entry, er
 	}
 	entries := make([]raft.Entry, 0, end-start)
 	for readEnd := min(end, uncachedCount); start+len(entries) < readEnd; {
+		entry, isFound := group.takePrefetchedEntry(start + len(entries))
+		if isFound {
+			entries = append(entries, entry)
+			continue
+		}
 		var err error
 		if entries, err = group.readAdjacentEntries(entries, start+len(entries), readEnd); err != nil {
 			group.log.reportFailure(err)
@@ -84,6 +90,7 @@ func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([
 			return nil, fmt.Errorf("%w: segment %d: checksum mismatch at offset %d: expected %#08x, actual %#08x",
 				ErrCorruption, location.segment, location.offset, location.checksum, actual)
 		}
+		group.slots[start+number].isPrefetched = false
 		entries = append(entries, raft.Entry{Term: location.term, Index: group.baseIndex + uint64(start+number) + 1, Data: data})
 	}
 	group.log.stats.CacheMissCount += uint64(count)
@@ -127,7 +134,7 @@ func (log *Log) releaseEntries(entries []raft.Entry) {
 
 // evictEntries halves every group's cache until the total is within the limit, or not durable.
 func (log *Log) evictEntries() {
-	for log.stats.CacheBytes > log.options.CacheBytes {
+	for log.stats.CacheBytes > log.options.CacheBytes+log.replayAllowance {
 		bytesBefore := log.stats.CacheBytes
 		for _, group := range log.groups {
 			group.ReleaseCache(group.GetLastIndex() - uint64(len(group.cache)/2))

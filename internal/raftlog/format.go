@@ -175,7 +175,9 @@ type Record struct {
 	PreviousIndex, PreviousTerm uint64
 	// IsRemoval deletes the group instead.
 	IsRemoval bool
-	Entries   []RecordEntry
+	// isCopied is set if the data of Entries outlives the scan.
+	isCopied bool
+	Entries  []RecordEntry
 }
 
 // Entry types.
@@ -192,6 +194,12 @@ type RecordEntry struct {
 	// Offset is the position of Data in the segment file.
 	Offset int
 	Data   []byte
+	// checksum is that of Data. Scan does not set it.
+	checksum uint32
+}
+
+func makeRecordEntry(entry raft.Entry, offset int) RecordEntry {
+	return RecordEntry{Term: entry.Term, Offset: offset, Data: entry.Data, checksum: computeChecksum(entry.Data)}
 }
 
 // appendRecordHeader encodes record, except its entries: entryCount calls of appendEntry follow.
@@ -259,7 +267,7 @@ func (decoder *recordDecoder) readBytes() []byte {
 func (decoder *recordDecoder) readEntry() RecordEntry {
 	term, entryType, data := decoder.readNumber(), decoder.readNumber(), decoder.readBytes()
 	if entryType == entryTypePlain {
-		return RecordEntry{term, decoder.position - len(data), data}
+		return RecordEntry{Term: term, Offset: decoder.position - len(data), Data: data}
 	}
 	for entryType == entryTypeWrapped {
 		number, wireType, length := protowire.ConsumeField(data)
@@ -269,7 +277,7 @@ func (decoder *recordDecoder) readEntry() RecordEntry {
 		field := data[:length]
 		if data = data[length:]; number == wrappedDataField && wireType == protowire.BytesType {
 			value, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
-			return RecordEntry{term, decoder.position - len(data) - len(value), value}
+			return RecordEntry{Term: term, Offset: decoder.position - len(data) - len(value), Data: value}
 		}
 	}
 	decoder.isMalformed = true

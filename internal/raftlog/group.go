@@ -14,7 +14,7 @@ import (
 type slot struct {
 	term, segment            uint64
 	offset, length, checksum uint32
-	// isPrefetched is set once the data has been read from its file.
+	// isPrefetched is set from the end of a prefetch until GetEntries returns the entry.
 	isPrefetched bool
 }
 
@@ -34,6 +34,8 @@ type Group struct {
 	entryBytes int64
 	// rewrittenIndex is the last entry that was durable before the latest Rewrite, and has not been replaced.
 	rewrittenIndex uint64
+	// replayedIndex is the last entry that Open cached.
+	replayedIndex uint64
 	// prefetchWaiters is empty unless a prefetch is in progress.
 	prefetchWaiters []func()
 }
@@ -98,7 +100,7 @@ func (group *Group) writeRecord(record *Record, entries []raft.Entry, lowestTime
 		batch.reserveBytes(len(entry.Data) + raft.EntryOverheadBytes)
 		batch.buffer = appendEntry(batch.buffer, entry)
 		offset := int(batch.getEnd()) - len(entry.Data)
-		group.addSlot(batch.segment, RecordEntry{entry.Term, offset, entry.Data})
+		group.addSlot(batch.segment, makeRecordEntry(entry, offset))
 	}
 	group.finishRecord(batch, entries, lowestTimestamp)
 }
@@ -138,7 +140,7 @@ func (group *Group) applyRecordHeader(record *Record) {
 func (group *Group) addSlot(segment *segment, entry RecordEntry) {
 	group.slots = append(group.slots, slot{
 		term: entry.Term, segment: segment.header.Number, offset: uint32(entry.Offset),
-		length: uint32(len(entry.Data)), checksum: computeChecksum(entry.Data),
+		length: uint32(len(entry.Data)), checksum: entry.checksum,
 	})
 	group.entryBytes += int64(len(entry.Data))
 	segment.entryCount++
@@ -229,7 +231,7 @@ func (group *Group) Rewrite(getWatermark func(raft.Entry, hlc.Timestamp) hlc.Tim
 	batch.buffer, batch.isShared = buffer, true
 	group.applyRecordHeader(&record)
 	for index, entry := range copies {
-		group.addSlot(batch.segment, RecordEntry{entry.Term, offsets[index], entry.Data})
+		group.addSlot(batch.segment, makeRecordEntry(entry, offsets[index]))
 	}
 	group.finishRecord(batch, copies, lowestTimestamp)
 	group.rewrittenIndex = syncedIndex

@@ -25,8 +25,10 @@ type harness struct {
 	disk       *memfs.FS
 	witness    *MemoryWitness
 	cacheBytes int64
-	log        *Log
-	failure    error
+	// configure, if not nil, changes the options of each Open.
+	configure func(*Options)
+	log       *Log
+	failure   error
 }
 
 func newHarness(t testing.TB, seed uint64) *harness {
@@ -40,11 +42,15 @@ func (harness *harness) openLog() (err error) {
 		harness.process.Kill()
 	}
 	harness.process, harness.failure = harness.world.StartProcess(), nil
-	harness.log, err = Open(Options{
+	options := Options{
 		FS: harness.disk, Directory: testDirectory, Loop: harness.process, Executor: harness.process,
 		SegmentBytes: 1000, CacheBytes: harness.cacheBytes, Witness: harness.witness, Random: harness.world.NewRandom(),
 		OnFailure: func(err error) { harness.failure = err },
-	})
+	}
+	if harness.configure != nil {
+		harness.configure(&options)
+	}
+	harness.log, err = Open(options)
 	return err
 }
 

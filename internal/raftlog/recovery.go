@@ -40,6 +40,7 @@ func (log *Log) recoverFiles() error {
 	}
 	generations := splitGenerations(names)
 	live := generations[len(generations)-1]
+	log.replayAllowance = log.options.ReplayBytes
 	summary, err := log.replayGeneration(live)
 	if err != nil {
 		return err
@@ -96,12 +97,23 @@ func (log *Log) recoverFiles() error {
 // replayGeneration reads the valid prefix of replayed into the log's groups, and checks its owner. It changes no file.
 func (log *Log) replayGeneration(replayed generation) (*Summary, error) {
 	replicaErrors := map[uint64]error{} // By segment number.
-	summary, err := scanGeneration(log.options.FS, log.options.Directory, replayed, func(segmentNumber uint64, record *Record) {
-		if err := log.options.Ownership.CheckReplica(record.Key.ReplicaID); err != nil {
-			replicaErrors[segmentNumber] = err
-		}
-		log.replayRecord(segmentNumber, record)
-	})
+	var getCheckpointIndex func(GroupKey) uint64
+	if log.replayAllowance > 0 {
+		getCheckpointIndex = log.options.GetCheckpointIndex
+	}
+	summary, err := scanner{
+		fileSystem: log.options.FS, directory: log.options.Directory, workerCount: log.options.ScanWorkerCount,
+		prepareRecords: func(records []Record) { prepareReplay(records, getCheckpointIndex) },
+		visitRecords: func(segmentNumber uint64, records []Record) {
+			for index := range records {
+				if err := log.options.Ownership.CheckReplica(records[index].Key.ReplicaID); err != nil {
+					replicaErrors[segmentNumber] = err
+				}
+				log.replayRecord(segmentNumber, &records[index])
+			}
+			log.evictEntries()
+		},
+	}.scanGeneration(replayed)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +123,7 @@ func (log *Log) replayGeneration(replayed generation) (*Summary, error) {
 
 func (log *Log) clearReplay() {
 	log.segments, log.groups, log.replayedRemovals = nil, nil, nil
+	log.stats.CacheBytes = 0
 	clear(log.groupsByKey)
 }
 
@@ -124,10 +137,7 @@ func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
 		log.replayedRemovals = append(log.replayedRemovals, record.Key)
 		return
 	}
-	for _, entry := range record.Entries {
-		group.addSlot(segment, entry)
-		group.slots[len(group.slots)-1].isPrefetched = true
-	}
+	group.replayEntries(segment, record)
 }
 
 // getOrAddSegment returns a recovered segment, and adds those up to it that had no records.

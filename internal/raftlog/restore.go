@@ -153,6 +153,7 @@ func (group *Group) replaceEntries(restored *Group) {
 	if restored.state.Term > state.Term {
 		state.Term, state.Vote = restored.state.Term, restored.state.Vote
 	}
+	group.uncachePrefix(len(group.slots))
 	group.state, group.baseIndex, group.baseTerm, group.slots = state, restored.baseIndex, restored.baseTerm, slices.Clone(restored.slots)
 }
 

@@ -1,11 +1,10 @@
 package raftlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
-	"slices"
+	"sync"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -51,12 +50,30 @@ func Scan(fileSystem env.FS, directory string, visit func(segmentNumber uint64, 
 		return nil, err
 	}
 	generations := splitGenerations(names)
-	return scanGeneration(fileSystem, directory, generations[len(generations)-1], visit)
+	visitRecords := func(segmentNumber uint64, records []Record) {
+		for index := range records {
+			visit(segmentNumber, &records[index])
+		}
+	}
+	return scanner{fileSystem: fileSystem, directory: directory, visitRecords: visitRecords}.scanGeneration(generations[len(generations)-1])
 }
 
-func scanGeneration(fileSystem env.FS, directory string, scanned generation, visit func(uint64, *Record)) (_ *Summary, err error) {
-	summary := &Summary{}
-	var data []byte
+// scanner reads the segments of one directory.
+type scanner struct {
+	fileSystem env.FS
+	directory  string
+	// workerCount is the number of segments that are decoded at once. Above one, each has a goroutine.
+	workerCount int
+	// prepareRecords, if not nil, receives a segment's records on the goroutine that decoded them.
+	prepareRecords func([]Record)
+	// visitRecords receives the records of each segment of the valid prefix, in order. They are valid only during the call.
+	visitRecords func(segmentNumber uint64, records []Record)
+}
+
+func (scanner scanner) scanGeneration(scanned generation) (*Summary, error) {
+	summary, unreadNumbers := &Summary{}, scanned.listSegmentNumbers()
+	buffers := make([]decodedSegment, max(scanner.workerCount, 1))
+	var pending []decodedSegment
 	for _, name := range scanned.names {
 		number, isSegment := parseFileName(name, segmentSuffix)
 		if _, isSpare := parseFileName(name, spareSuffix); isSpare || isSegment && summary.Corruption != nil {
@@ -66,11 +83,17 @@ func scanGeneration(fileSystem env.FS, directory string, scanned generation, vis
 		if !isSegment {
 			continue
 		}
-		segmentPath, segmentCount := path.Join(directory, name), len(summary.Segments)
-		if data, err = readFile(fileSystem, segmentPath, data); err != nil {
-			return nil, err
+		if len(pending) == 0 {
+			pending = buffers[:min(len(buffers), len(unreadNumbers))]
+			scanner.decodeSegments(unreadNumbers, pending)
+			unreadNumbers = unreadNumbers[len(pending):]
 		}
-		if err := summary.scanSegment(number, data, visit); errors.Is(err, ErrCorruption) {
+		if pending[0].readError != nil {
+			return nil, pending[0].readError
+		}
+		segmentPath, segmentCount := path.Join(scanner.directory, name), len(summary.Segments)
+		err := summary.addSegment(number, &pending[0], scanner.visitRecords)
+		if errors.Is(err, ErrCorruption) {
 			summary.Corruption = fmt.Errorf("read %s: %w", segmentPath, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("read %s: %w", segmentPath, err)
@@ -78,68 +101,47 @@ func scanGeneration(fileSystem env.FS, directory string, scanned generation, vis
 		if len(summary.Segments) == segmentCount {
 			summary.obsoleteNames = append(summary.obsoleteNames, name)
 		}
+		pending = pending[1:]
 	}
 	summary.HasTornTail = summary.HasTornTail && summary.Corruption == nil
 	return summary, nil
 }
 
-// readFile returns the file's contents, in buffer if they fit.
-func readFile(fileSystem env.FS, name string, buffer []byte) (data []byte, err error) {
-	file, err := fileSystem.Open(name)
-	if err != nil {
-		return nil, err
+// decodeSegments fills each element of results from the segment with the corresponding element of numbers.
+func (scanner scanner) decodeSegments(numbers []uint64, results []decodedSegment) {
+	decodeSegment := func(index int) {
+		results[index].decodeFile(scanner.fileSystem, path.Join(scanner.directory, formatFileName(numbers[index], segmentSuffix)))
+		if scanner.prepareRecords != nil {
+			scanner.prepareRecords(results[index].records)
+		}
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	size, err := file.GetSize()
-	if err != nil {
-		return nil, err
+	var workers sync.WaitGroup
+	for index := 1; index < len(results); index++ {
+		workers.Go(func() { decodeSegment(index) })
 	}
-	data = slices.Grow(buffer[:0], int(size))[:size]
-	if count, err := file.ReadAt(data, 0); count < len(data) {
-		return nil, fmt.Errorf("read %s: %w", name, err)
-	}
-	return data, nil
+	decodeSegment(0)
+	workers.Wait()
 }
 
-// scanSegment visits the valid batches of a segment, and adds it to the summary if it has any.
-func (summary *Summary) scanSegment(number uint64, data []byte, visit func(uint64, *Record)) error {
-	header, offset, err := decodeSegmentHeader(data)
-	if err != nil {
-		return err
+// addSegment visits the valid batches of a segment that continues the summary, and adds it if it has any.
+func (summary *Summary) addSegment(number uint64, decoded *decodedSegment, visitRecords func(uint64, []Record)) error {
+	if decoded.headerError != nil {
+		return decoded.headerError
 	}
-	if header.Number != number {
-		return fmt.Errorf("%w: the header has segment number %d", ErrCorruption, header.Number)
+	if decoded.Number != number {
+		return fmt.Errorf("%w: the header has segment number %d", ErrCorruption, decoded.Number)
 	}
 	if count := len(summary.Segments); count > 0 {
 		previousNumber, lastSequence := summary.Segments[count-1].Number, summary.getLastSequence()
-		if number != previousNumber+1 || header.FirstSequence != lastSequence+1 {
+		if number != previousNumber+1 || decoded.FirstSequence != lastSequence+1 {
 			return fmt.Errorf("%w: it starts with batch %d, but segment %d ends with batch %d",
-				ErrCorruption, header.FirstSequence, previousNumber, lastSequence)
+				ErrCorruption, decoded.FirstSequence, previousNumber, lastSequence)
 		}
 	}
-	segment := SegmentSummary{SegmentHeader: header, FileBytes: int64(len(data)), LowestTimestamp: hlc.MaxTimestamp}
-	record := &Record{}
-	for {
-		batch, payload, isValid := decodeBatch(data[offset:], header.Salt, header.FirstSequence+segment.BatchCount)
-		if !isValid {
-			break
-		}
-		if err := decodeRecords(payload, offset+batchHeaderBytes, record, func(record *Record) { visit(number, record) }); err != nil {
-			return err
-		}
-		segment.BatchCount++
-		segment.LowestTimestamp = min(segment.LowestTimestamp, batch.lowestTimestamp)
-		segment.lastBatchOffset = int64(offset)
-		offset += batchHeaderBytes + len(payload)
+	visitRecords(number, decoded.records)
+	if decoded.BatchCount > 0 {
+		summary.Segments = append(summary.Segments, decoded.SegmentSummary)
 	}
-	segment.ValidBytes = int64(offset)
-	if segment.BatchCount > 0 {
-		summary.Segments = append(summary.Segments, segment)
-	}
-	tail, sequence := data[offset:], header.FirstSequence+segment.BatchCount
-	if segment.BatchCount == 0 || containsLaterBatch(tail, header.Salt, sequence) {
-		return fmt.Errorf("%w: batch %d at offset %d was synced, but is invalid", ErrCorruption, sequence, offset)
-	}
-	summary.HasTornTail = len(tail) >= 8 && binary.LittleEndian.Uint64(tail) == header.Salt
-	return nil
+	summary.HasTornTail = decoded.hasTornTail
+	return decoded.batchError
 }

@@ -35,6 +35,8 @@ type Budgets struct {
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64
 	SegmentBytes int64
+	// ReplayEntryCount bounds the applied entries that no checkpoint covers, unless it is zero. The write buffers bound only their rows.
+	ReplayEntryCount int64
 	// ActiveClientCount is the argument of shard.Machine.SetActiveClientLimit.
 	ActiveClientCount int
 	// CompactionCount is how many compactions may run at once.
@@ -67,6 +69,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		ReadResultBytes:        memoryBytes / 64,
 		LogBytes:               writeBufferBytes * 3 / 2,
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
+		ReplayEntryCount:       2 << 20,
 		CompactionCount:        2,
 		SnapshotBytesPerSecond: DefaultSnapshotBytesPerSecond,
 		SnapshotCount:          int(min(max(memoryBytes/(64<<20), 2), snapshot.MaxRunningCount)),

@@ -45,7 +45,8 @@ func newStore(options Options) *Store {
 		Budgets: scheduler.Budgets{
 			WriteBufferBytes: budgets.WriteBufferBytes, BlockCacheBytes: budgets.BlockCacheBytes, TombstoneBytes: budgets.TombstoneBytes,
 			MaxTombstoneBytes: budgets.MaxTombstoneBytes, SealBytes: budgets.SealBytes, ResultBytes: budgets.ResultBytes,
-			LogBytes: budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
+			ReplayEntryCount: budgets.ReplayEntryCount,
+			LogBytes:         budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
 		},
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: disk, Erasure: store.Erasure, Scrubber: store.Scrubber,

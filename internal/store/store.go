@@ -163,6 +163,8 @@ func openFiles(options Options) (*Store, error) {
 		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop,
 		Executor:     options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
+		// The write buffers are empty until these entries are applied. Each worker holds a segment, an eighth of that budget.
+		ReplayBytes: options.Budgets.WriteBufferBytes, ScanWorkerCount: min(env.GetCoreCount(options.Executor), 4),
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0,
 	}, recovered)

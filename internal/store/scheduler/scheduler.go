@@ -72,7 +72,7 @@ type OutgoingSnapshots interface {
 // Budgets are the fields of store.Budgets that the scheduler enforces.
 type Budgets struct {
 	WriteBufferBytes, BlockCacheBytes, TombstoneBytes, LogBytes int64
-	MaxTombstoneBytes, SealBytes, ResultBytes                   int64
+	MaxTombstoneBytes, SealBytes, ResultBytes, ReplayEntryCount int64
 	CompactionCount, CrossShardOperationCount                   int
 }
 
@@ -102,6 +102,8 @@ type Scheduler struct {
 	pauseStartTime time.Duration
 	// checkedBufferBytes is the size of the write buffers at the last enforceBufferBudget.
 	checkedBufferBytes int64
+	// checkpointedEntryCount is the part of the host's AppliedEntries that checkpoints covered at the last count.
+	checkpointedEntryCount int64
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
 
@@ -143,6 +145,7 @@ func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
 // EnforceBudgets starts the checkpoints, truncations and compactions that are due.
 func (scheduler *Scheduler) EnforceBudgets() {
 	scheduler.enforceBufferBudget()
+	scheduler.enforceEntryBudget()
 	scheduler.TruncateLog()
 	scheduler.startCompactions()
 }
