@@ -71,12 +71,24 @@ class Cluster:
         self.start_load(f"--shards {shard_count} --rate 100 --duration 1s --skew 0").communicate()
 
 
+def fill_log(cluster):
+    template, directory = cluster.options.template, cluster.directory / "0"
+    if template and template.exists():
+        shutil.copytree(template, directory)
+    else:
+        cluster.create_shards(375)
+        seed = 10
+        while cluster.get_metric(0, "store_log_bytes") < cluster.options.size_mib << 20:
+            seed += 1
+            cluster.start_load(f"--rate 80000 --duration 4s --skew 0 --profile ingest --cross-shard-share 0 --seed {seed}").communicate()
+        cluster.kill_node(0)
+        if template:
+            shutil.copytree(directory, template)
+    subprocess.run(["sync", "-f", directory], check=True)
+
+
 def measure_restart(cluster):
-    cluster.create_shards(375)
-    while cluster.get_metric(0, "store_log_bytes") < cluster.options.size_mib << 20:
-        cluster.start_load("--rate 50000 --duration 4s --skew 0 --profile ingest --cross-shard-share 0").communicate()
-    entry_count, log_bytes = cluster.get_metric(0, APPLIED_ENTRIES), cluster.get_metric(0, "store_log_bytes")
-    cluster.kill_node(0)
+    fill_log(cluster)
     start_time = end_time = time.monotonic()
     cluster.start_node(0)
     applied_count = longest_delay = 0
@@ -87,7 +99,7 @@ def measure_restart(cluster):
         if count > applied_count + 1000:
             applied_count, end_time = count, time.monotonic()
         time.sleep(0.05)
-    print(f"{applied_count:.0f} of {entry_count:.0f} entries in {log_bytes / 2**20:.0f} MiB: restart {end_time - start_time:.2f} s,", end=" ")
+    print(f"{applied_count:.0f} entries: restart {end_time - start_time:.2f} s,", end=" ")
     print(f"CPU {cluster.get_cpu_seconds(0):.1f} s, longest wait for the loop {longest_delay:.2f} s")
 
 
@@ -135,6 +147,7 @@ def main():
     parser.add_argument("--cores", type=int, default=0, help="the exclusive cores of each node")
     parser.add_argument("--base-port", type=int, default=16200)
     parser.add_argument("--parent-directory", help="where the data directories are created")
+    parser.add_argument("--template", type=Path, help="keeps the log for later restarts; remove the node's witness before each")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.parent_directory) as directory:
         cluster = Cluster(options, directory)
