@@ -2685,7 +2685,10 @@ func (x *NodeAddress) GetAddress() string {
 type GetRoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If unset, every shard.
-	Span          *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The cursor of an earlier response, from any node. The response may then omit the routes that have not changed since,
+	// and has no nodes if they are those of that response. It is ignored if span is set, or if the node cannot use it.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2730,13 @@ func (x *GetRoutesRequest) GetSpan() *Span {
 	return nil
 }
 
+func (x *GetRoutesRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type GetRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -2738,6 +2748,8 @@ type GetRoutesResponse struct {
 	ClockTimestamp uint64 `protobuf:"fixed64,5,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
 	// The node has not compared its clock with another node's since it started, so clock_timestamp may be far off.
 	IsClockUnchecked bool `protobuf:"varint,6,opt,name=is_clock_unchecked,json=isClockUnchecked,proto3" json:"is_clock_unchecked,omitempty"`
+	// An opaque value for the next request. Empty if the request had a span.
+	Cursor []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The clusters that this one continues, oldest first. Each recovery founds a successor, which may lack its predecessor's last writes.
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	// For each predecessor: at or above every timestamp that its successor has inherited, and below every commit of that successor.
@@ -2819,6 +2831,13 @@ func (x *GetRoutesResponse) GetIsClockUnchecked() bool {
 		return x.IsClockUnchecked
 	}
 	return false
+}
+
+func (x *GetRoutesResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
 }
 
 func (x *GetRoutesResponse) GetPredecessorClusterIds() []uint64 {
@@ -3049,9 +3068,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
 	"\x10GetRoutesRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\x95\x03\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xad\x03\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -3059,7 +3079,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp\x12,\n" +
-	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x126\n" +
+	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked\x12\x16\n" +
+	"\x06cursor\x18\a \x01(\fR\x06cursor\x126\n" +
 	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12<\n" +
 	"\x1apredecessor_end_timestamps\x18- \x03(\x06R\x18predecessorEndTimestamps\x12\x1f\n" +
 	"\vapi_version\x18\x14 \x01(\rR\n" +

@@ -481,19 +481,22 @@ class NodeAddress(_message.Message):
     def __init__(self, node_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
 
 class GetRoutesRequest(_message.Message):
-    __slots__ = ("span",)
+    __slots__ = ("span", "cursor")
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
     span: Span
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+    cursor: bytes
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_UNCHECKED_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
     PREDECESSOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
     PREDECESSOR_END_TIMESTAMPS_FIELD_NUMBER: _ClassVar[int]
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -503,7 +506,8 @@ class GetRoutesResponse(_message.Message):
     cluster_id: int
     clock_timestamp: int
     is_clock_unchecked: bool
+    cursor: bytes
     predecessor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
     predecessor_end_timestamps: _containers.RepeatedScalarFieldContainer[int]
     api_version: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...
