@@ -69,3 +69,8 @@ request for a cutoff. In the quietest of those runs, with a limit of 32 and a no
 
 Two of those exceed twice the normal p99, hence 24. A fixed limit would cap a node at a few thousand purges per second, and time out a job on
 one shard, so it rises after 10 s of backlog. Three puts of 4 MiB per second raised others' read p99 by 1.5 to 1.9 times, before and after.
+
+## Connections
+
+Only file descriptors limited them. Over 500 idle connections, each took 5 KiB of heap and stacks if framed, and 66 KiB with gRPC; TLS added
+8 to 10 KiB. They are charged a little more than that. HTTP connections and unfinished handshakes are still not charged.

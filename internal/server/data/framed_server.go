@@ -62,7 +62,12 @@ func (owner *FramedServer) greetConnection(accepted net.Conn) {
 	} else {
 		refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", server.DescribeStartup())
 	}
+	release := func() {}
+	if refusal == nil {
+		release, refusal = server.Budgets.AdmitConnection(caller, guard.FramedConnectionBytes)
+	}
 	if framed.SendGreeting(accepted, refusal) != nil || refusal != nil || connection.socket.Detach() != nil {
+		release()
 		return
 	}
 	connection.initialize(server, caller, connection)
@@ -71,6 +76,7 @@ func (owner *FramedServer) greetConnection(accepted net.Conn) {
 	server.Loop.Post(connection.open)
 	context.AfterFunc(connection.lifetime, func() {
 		defer owner.running.Done()
+		defer release()
 		if server.Loop.Call(connection.close) != nil {
 			connection.socket.CloseDescriptor() // The node has failed.
 		}

@@ -28,6 +28,7 @@ func GetRequestBytes(encodedBytes, operationCount int) int64 {
 // Budgets bounds the memory of a node's client traffic. It is safe for concurrent use.
 type Budgets struct {
 	Requests, LargeRequests limiter.Limiter
+	Connections             limiter.Limiter
 	Responses               ResponseBudget
 	Inbound                 *InboundBudget
 	calls                   *callLimiter
@@ -39,6 +40,7 @@ func NewBudgets(budgetBytes int64, getUptime func() time.Duration) *Budgets {
 	budgets := &Budgets{Inbound: newInboundBudget(budgetBytes), calls: newCallLimiter(budgetBytes / 2), getUptime: getUptime}
 	budgets.Requests.Limit, budgets.Responses.Limit = budgetBytes, budgetBytes
 	budgets.LargeRequests.Limit = max(budgetBytes/2, 1)
+	budgets.Connections.Limit = max(connectionBudgetFactor*budgetBytes, minConnectionBudgetBytes)
 	return budgets
 }
 

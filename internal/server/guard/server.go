@@ -53,7 +53,7 @@ func listGRPCOptions(budgets *Budgets) []grpc.ServerOption {
 	// Static windows avoid gRPC's bandwidth probes, which cost a round trip for each burst.
 	const connectionWindowBytes, maxStreamCount = 16 << 20, 4096
 	return []grpc.ServerOption{
-		grpc.Creds(routedCredentials{insecure.NewCredentials(), budgets.Inbound, &budgets.Responses}),
+		grpc.Creds(routedCredentials{insecure.NewCredentials(), budgets}),
 		grpc.ForceServerCodecV2(Codec{}),
 		experimental.BufferPool(bufferpool.Shared),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),
@@ -138,16 +138,24 @@ func (registrar serviceRegistrar) guardHandler(service *grpc.ServiceDesc, name s
 // meters the connection.
 type routedCredentials struct {
 	credentials.TransportCredentials
-	inbound   *InboundBudget
-	responses *ResponseBudget
+	budgets *Budgets
 }
 
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	metered := newMeteredConnection(connection, routed.inbound, routed.responses)
+	var state *tls.ConnectionState
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		state := secured.ConnectionState()
-		metered.user = NewCaller(&state).Name
-		return metered, credentials.TLSInfo{State: state}, nil
+		state = new(secured.ConnectionState())
+	}
+	caller := NewCaller(state)
+	release, refusal := routed.budgets.AdmitConnection(caller, grpcConnectionBytes)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	metered := newMeteredConnection(connection, routed.budgets.Inbound, &routed.budgets.Responses)
+	metered.user = caller.Name
+	context.AfterFunc(metered.lifetime, release)
+	if state != nil {
+		return metered, credentials.TLSInfo{State: *state}, nil
 	}
 	return routed.TransportCredentials.ServerHandshake(metered)
 }

@@ -1,0 +1,34 @@
+package guard
+
+import (
+	"sync"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/security"
+)
+
+// These are the charges of an idle connection: its buffers, its state and the stacks of its goroutines.
+const (
+	FramedConnectionBytes = 8 << 10
+	grpcConnectionBytes   = 80 << 10
+	tlsSessionBytes       = 16 << 10
+	// connectionBudgetFactor is the limit of Budgets.Connections as a multiple of that of Budgets.Requests.
+	connectionBudgetFactor, minConnectionBudgetBytes = 4, 4 << 20
+)
+
+// AdmitConnection charges a connection until release, which may be called repeatedly. It admits every reserved user.
+func (budgets *Budgets) AdmitConnection(caller Caller, byteCount int64) (release func(), refusal *pb.Error) {
+	budget := &budgets.Connections
+	if caller.Certificate != nil {
+		byteCount += tlsSessionBytes
+	}
+	// Without TLS there is no other user to leave a share for.
+	if security.IsReserved(caller.Name) || caller.Certificate == nil && budget.GetFree() > 0 {
+		budget.ChargeShare(caller.Name, byteCount)
+	} else if !budget.TryAcquireShare(caller.Name, byteCount) {
+		return func() {}, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the connections of user %q count as %d bytes, and %d remain free on this node; share clients, or raise --memory",
+			caller.Name, budget.GetShare(caller.Name), max(budget.GetFree(), 0))
+	}
+	return sync.OnceFunc(func() { budget.ReleaseShare(caller.Name, byteCount) }), nil
+}
