@@ -75,3 +75,23 @@ took most of the other 145 µs. The next steps are fewer blocks per page, by a f
 
 Without `GOMEMLIMIT`, 128 MiB collapsed to about 1,000 rows/s, before and after these changes. Once a node falls behind, its queued responses take
 the live heap past the limit, and garbage collection takes half of the CPU time.
+
+## Blocks that end at gaps
+
+A review found that `aged` had 24 times a fleet node's channels, and no older pages. It now has 2,500 tenants, the fleet's rate and 25% older pages, and `young` is its reference.
+With older pages, loading blocks took half of a node's CPU time, mostly to open tables that contribute no row.
+
+The review suggested each block's first key, and a prefix filter. Neither skips a table: every table has the channel, and the block in which its messages end also holds the next keys.
+So a block now ends where a key lacks two bytes of the previous block's common prefix, and the index has the exact keys on both sides. A scan omits a table
+whose messages lie beyond its span, and reads the others only when it reaches their first key. Tables that interleave are still read together.
+
+One node with 3 GB of tables, 320 MiB of memory and 50% older pages, on a busy machine, one run each:
+
+| | Blocks decoded per uncached page | Read calls | Disk KB | Rows/s per core |
+|---|---|---|---|---|
+| Before | 9.0 | 6.8 | 40 | 7,040 |
+| With gaps, and without needless [visibility regions](visibility-index.md) | 5.8 | 3.9 | 23 | 8,550 |
+
+A third of the remaining blocks are index blocks. A channel needs a whole block in a table to get a gap, so the small tables are still opened.
+
+Blocks that follow the channels made the golden-ratio choice of size estimates alias, with an error of 61%. That choice is now pseudo-random.

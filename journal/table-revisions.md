@@ -43,6 +43,8 @@ An erasure on schedule now has 50 minutes for its backlog instead of 10 s, so it
 ## Wrong guesses
 
 - Counting the pages beside holes as ordinary garbage made the random case rewrite 133%: a revision, and then a merge for space. They now count only on a full disk, or from 30%.
+- The zeroed footer alone did not prove that the holes exist. A copy of a running node can read the start of a file before the trim and its end afterwards,
+  and kept erased rows for good. A model tester found that. Holes are now punched backwards, and a start checks the first one too.
 - A test of the block cache failed once the new samples took 10 KB of its capacity. The cause was older: an index block that a scan only passed through counted as unused,
   and its eviction took its hot children with it. Loading a child now counts as a use.
 

@@ -20,9 +20,11 @@ An update reads those, and the groups that they touch.
 
 ## Decisions
 
-- **Every replica builds it, before any read.** Samples of the tables, buffers and tombstones show without I/O which spans are mostly deleted.
+- **Every replica builds it, before any read.** Samples of the tables, buffers and tombstones suggest which spans are mostly deleted, and a short scan confirms it.
   256 tombstones in such a span start a region, and every 16 further ones update it. Scans that skip much ask for regions too, which covers point deletes.
 - **Credit bounds the cost.** A tombstone earns 512 steps of a merge, and a scan 8 for each that it wasted. Updates of 1,000 tombstones spent 3 to 59 for each.
+- **A leader acknowledges a burst no faster than it indexes it,** from 4,096 tombstones and a backlog of 512. Without that, the scan directly after
+  100,000 deletes in batches of 100 took 2.8 to 17 times as long as the plain one. A promotion with 50,000 pending deletes takes 0.5 to 1.0 s.
 - **It is rebuilt, not stored.** A tree with 4,096 tombstones or more spends up to 16 steps for each before it opens, which is of the order of
   loading them. The rest follows in the background. A stored index would hold keys, and need its own erasure and crash recovery.
 - **A scan starts without it,** and switches after 64 wasted steps. A group costs a seek, and most pages need none.
@@ -51,6 +53,10 @@ or 50 to 80 µs. On real processes that is 1.0 to 1.9 times. The index takes 50 
 - A key with several versions cannot share a group with other keys: the group's bounds would include its other versions. Found on paper.
 - A compaction that moves a loaded version to its origin changes the timestamp by which a group finds it. It now discards the tree's regions.
 - Skipping a hidden group closed the merger that owned the current entry, and the scan restarted at the empty key. The model test failed at once.
+- Credit alone bounded the cost far too loosely. With a small range delete for every 20 rows, a third of the messages stay visible and no scan needs an index,
+  but passes took 35% of all CPU time. Charging updates eightfold left 10 to 15%, and stricter ratios of samples changed nothing, because some run of samples is always hidden
+  by chance. The confirming scan left 7.5%, all of it searching, and a longer interval after empty searches 3.9%. In the messaging load the engine's cost did not change measurably.
+- Loading cold blocks counted as wasted work, so an aged node spent a third of its block cache on regions that 1 page in 300 used. It now has none.
 - A credit of 4 for each wasted step never finished a region over rows that are newer than the read, which a scan skips cheaply.
 
 `TestIndexedScansMatchReferenceMap` puts writes, late writes, loads and compactions between the steps of each update, and compares with a map.

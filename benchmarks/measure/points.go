@@ -30,13 +30,11 @@ var points = map[string]point{
 	"fleet-rate": newFleetPoint(20, 3917),
 	// The fivefold peak of that rate. With more nodes, the generator and the servers need over 32 cores.
 	"fleet-peak": newFleetPoint(9, 5*3917),
-	"aged": {
-		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 14_000, nodeMemoryMiB: 1536, isAged: true,
-		warmUp: 30 * time.Second, duration: time.Minute, workloadFlags: "--retention=2160h",
-	},
-	"light":     newShortPoint(200, 2000, ""),
-	"saturated": newShortPoint(200, 0, "--concurrency=1024"),
-	"callers":   newShortPoint(1, 0, "--callers=16"),
+	"aged":       newAgePoint(true),
+	"young":      newAgePoint(false),
+	"light":      newShortPoint(200, 2000, ""),
+	"saturated":  newShortPoint(200, 0, "--concurrency=1024"),
+	"callers":    newShortPoint(1, 0, "--callers=16"),
 	// A burst reaches 80% of the rate of peak.
 	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
 }
@@ -45,6 +43,15 @@ func newFleetPoint(nodeCount, ratePerNode int) point {
 	return point{
 		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode,
 		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
+	}
+}
+
+// newAgePoint gives each node the rows and the tenants that the replicas of a fleet's node have.
+func newAgePoint(isAged bool) point {
+	return point{
+		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 3917, nodeMemoryMiB: 1536, isAged: isAged,
+		preload: 20 * time.Second, warmUp: 30 * time.Second, duration: time.Minute,
+		workloadFlags: "--tenants=2500 --older-page-share=0.25 --retention=2160h",
 	}
 }
 

@@ -15,7 +15,7 @@ func (view *View) HasChanges(span keyspan.Span, since, readTimestamp hlc.Timesta
 	input.tombstones, input.since = nil, since
 	merger := openMerger(&input)
 	entry := merger.nextEntry()
-	for entry != nil && (entry.Timestamp <= since || entry.Timestamp > readTimestamp) {
+	for entry != nil && (entry.IsPlaceholder() || entry.Timestamp <= since || entry.Timestamp > readTimestamp) {
 		entry = merger.nextEntry()
 	}
 	return entry != nil, merger.close()

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -11,29 +12,80 @@ import (
 
 const (
 	tombstoneSampleCount = 256
+	// Below minHiddenRatio hidden versions and tombstones for each visible version, a scan needs no index.
+	minHiddenRatio = 8
 	// maxVisiblePerTombstone is how many visible versions a span may have for each tombstone, beyond those that its hidden ones justify.
-	maxVisiblePerTombstone = 16
+	maxVisiblePerTombstone = 64
+	// A search ends after maxFailedProbeCount scans of probedRowCount rows that were cheap.
+	maxFailedProbeCount, probedRowCount = 2, 16
 	// workPerSample is the cost of classifying and sorting a densitySample.
 	workPerSample = 6
 )
 
 // densitySample estimates the versions and tombstones near a key.
 type densitySample struct {
-	key                                       []byte
-	visibleCount, hiddenCount, tombstoneCount float64
-	// isDeleted is set if the sample is at one end of a sequence with no more visible versions than hidden ones and tombstones.
+	key                                                   []byte
+	visibleCount, hiddenCount, laterCount, tombstoneCount float64
+	// isDeleted is set if the sample is at one end of a sequence that reaches minHiddenRatio.
 	isDeleted bool
 }
 
+// deletionCandidate is a span that the samples show as mostly deleted, with their sums.
+type deletionCandidate struct {
+	span keyspan.Span
+	// The key of total is that of the median tombstone.
+	total densitySample
+}
+
 // findDeletedSpans returns the spans that are mostly deleted, by at least minTombstoneCount tombstones whose credit suffices
-// to index them. It does no I/O.
+// to index them. Where a few samples may be hidden by chance, a short scan decides.
 func (view *View) findDeletedSpans(minTombstoneCount int) (spans []keyspan.Span, work int) {
-	samples := view.sampleDensity()
+	samples, maxWeight, failedCount := view.sampleDensity(), 0.0, 0
+	for _, sample := range samples {
+		maxWeight = max(maxWeight, sample.visibleCount+sample.hiddenCount+sample.laterCount)
+	}
+	candidates := listDeletionCandidates(samples, view.span)
+	slices.SortStableFunc(candidates, func(left, right deletionCandidate) int {
+		return cmp.Compare(right.total.tombstoneCount, left.total.tombstoneCount)
+	})
+	for _, candidate := range candidates {
+		total := &candidate.total
+		if !total.isWorthIndexing(minTombstoneCount) {
+			continue
+		}
+		isDeleted := total.hiddenCount >= 2*minHiddenRatio*(total.visibleCount+maxWeight)
+		if !isDeleted && failedCount < maxFailedProbeCount {
+			var probeWork int
+			isDeleted, probeWork = view.probeScan(keyspan.Span{Start: total.key, End: candidate.span.End})
+			work += probeWork
+		}
+		if isDeleted {
+			spans = append(spans, candidate.span)
+		} else {
+			failedCount++
+		}
+	}
+	return spans, work + workPerSample*len(samples)
+}
+
+// probeScan reports whether the first rows of span are expensive to read without an index, just after the last tombstone.
+func (view *View) probeScan(span keyspan.Span) (isExpensive bool, work int) {
+	input := view.makeScanInput(span, view.tombstones.GetLastCommit(), false)
+	merger := openMerger(&input)
+	workLimit := view.engine.options.PageWorkLimit / expensiveDivisor / 2
+	_, reason := merger.visitRows(rowSelection{}, workLimit, func(_, _ []byte, _ hlc.Timestamp) bool {
+		return merger.filter.RowCount < probedRowCount
+	})
+	work = merger.filter.ExcessWork + workPerPart
+	return merger.close() == nil && (reason == stopAtWorkLimit || reason == stopAtVersionLimit), work
+}
+
+func listDeletionCandidates(samples []densitySample, treeSpan keyspan.Span) (candidates []deletionCandidate) {
 	for _, ordered := range []func(func(int, densitySample) bool){slices.All(samples), slices.Backward(samples)} {
 		balance := 0.0
 		for index, sample := range ordered {
 			// The samples of tables may miss small rows, so each tombstone counts as hiding one.
-			balance = max(balance, 0) + sample.hiddenCount + sample.tombstoneCount - sample.visibleCount
+			balance = max(balance, 0) + sample.hiddenCount + sample.tombstoneCount - minHiddenRatio*sample.visibleCount
 			samples[index].isDeleted = sample.isDeleted || balance >= 0
 		}
 	}
@@ -41,7 +93,7 @@ func (view *View) findDeletedSpans(minTombstoneCount int) (spans []keyspan.Span,
 		if !samples[start].isDeleted {
 			continue
 		}
-		span, end := view.span, start
+		span, end := treeSpan, start
 		for end < len(samples) && samples[end].isDeleted {
 			end++
 		}
@@ -51,33 +103,41 @@ func (view *View) findDeletedSpans(minTombstoneCount int) (spans []keyspan.Span,
 		if end < len(samples) {
 			span.End = keyspan.GetSuccessor(samples[end].key)
 		}
-		if isWorthIndexing(samples[max(start-1, 0):min(end+1, len(samples))], minTombstoneCount) {
-			spans = append(spans, span)
-		}
+		candidates = append(candidates, deletionCandidate{span, sumSamples(samples[max(start-1, 0):min(end+1, len(samples))])})
 		start = end
 	}
-	return spans, workPerSample * len(samples)
+	return candidates
 }
 
-func isWorthIndexing(samples []densitySample, minTombstoneCount int) bool {
-	var visibleCount, hiddenCount, tombstoneCount float64
+func sumSamples(samples []densitySample) (total densitySample) {
 	for _, sample := range samples {
-		visibleCount += sample.visibleCount
-		hiddenCount += sample.hiddenCount
-		tombstoneCount += sample.tombstoneCount
+		total.visibleCount += sample.visibleCount
+		total.hiddenCount += sample.hiddenCount
+		total.laterCount += sample.laterCount
+		total.tombstoneCount += sample.tombstoneCount
 	}
-	return tombstoneCount >= float64(minTombstoneCount) && visibleCount <= 2*hiddenCount+maxVisiblePerTombstone*tombstoneCount &&
-		visibleCount+hiddenCount/2 <= creditPerTombstone*tombstoneCount
+	for index, remaining := 0, total.tombstoneCount/2; remaining > 0; index++ {
+		total.key, remaining = samples[index].key, remaining-samples[index].tombstoneCount
+	}
+	return total
+}
+
+func (total *densitySample) isWorthIndexing(minTombstoneCount int) bool {
+	rowCount := total.visibleCount + total.laterCount
+	return total.tombstoneCount >= float64(minTombstoneCount) && rowCount+total.hiddenCount/2 <= creditPerTombstone*total.tombstoneCount &&
+		rowCount <= total.hiddenCount+maxVisiblePerTombstone*total.tombstoneCount
 }
 
 // sampleDensity returns samples in key order.
 func (view *View) sampleDensity() (samples []densitySample) {
-	tombstones := view.tombstones.NewCursor(hlc.MaxTimestamp)
+	tombstones, lastCommit := view.tombstones.NewCursor(hlc.MaxTimestamp), view.tombstones.GetLastCommit()
 	addVersion := func(key []byte, origin, commit hlc.Timestamp, weight float64) {
 		switch {
 		case !view.span.ContainsKey(key):
 		case tombstones.IsHidden(key, origin, commit):
 			samples = append(samples, densitySample{key: key, hiddenCount: weight})
+		case commit > lastCommit: // A read just after the deletes skips it too.
+			samples = append(samples, densitySample{key: key, laterCount: weight})
 		default:
 			samples = append(samples, densitySample{key: key, visibleCount: weight})
 		}

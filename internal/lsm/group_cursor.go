@@ -145,6 +145,7 @@ func (cursor *groupCursor) nextMember() (entry *table.Entry) {
 func (cursor *groupCursor) closeMembers() {
 	if cursor.members != nil {
 		cursor.filter.ExcessWork += cursor.members.filter.ExcessWork
+		cursor.filter.LoadingWork += cursor.members.filter.LoadingWork
 		cursor.members, cursor.err = nil, cursor.members.close()
 	}
 }

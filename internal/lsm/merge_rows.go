@@ -46,6 +46,7 @@ func (merger *merger) visitRows(selection rowSelection, workLimit int, visit Row
 		if entry == nil || versionCount == 0 || !bytes.Equal(entry.Key, key) {
 			if hasRow && merger.err == nil {
 				filter.ExcessWork = max(0, filter.ExcessWork-workPerRow-len(value)/table.BytesPerWork)
+				filter.RowCount++
 				if !visit(key, value, origin) {
 					return key, stopByVisitor
 				}

@@ -3,7 +3,9 @@ package lsm
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -189,4 +191,21 @@ func TestRepeatedRevisionsKeepExactlyTheRows(t *testing.T) {
 			model.finishErasure()
 		}
 	})
+}
+
+func TestCopyThatOverlappedATrimIsTrimmedAgain(t *testing.T) {
+	model := newErasureModel(t, 1, 1, 2000)
+	for range 2 { // The second hole extends the first.
+		path := filepath.Join(testDirectory, model.peekView().tables[0].file.number.GetFileName())
+		untrimmed := model.fs.ReadFile(path)
+		model.deleteRows(0, 60)
+		model.publishCheckpoint(model.clock)
+		model.finishErasure()
+		file, err := model.fs.Open(path)
+		require.NoError(t, err)
+		_, err = file.WriteAt(untrimmed[:len(untrimmed)/2], 0)
+		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+		model.restartEngine()
+		model.finishErasure()
+	}
 }

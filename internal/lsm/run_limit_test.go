@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,9 +14,11 @@ func TestOnlyTreesWithColdScansAreHeldToTheRunLimit(t *testing.T) {
 	const channelCount = 20
 	for _, isRead := range []bool{false, true} {
 		shard, highestCount := newFixtureWithOptions(t, Options{BlockCacheBytes: 1}), 0
+		random := rand.New(rand.NewPCG(1, 1))
 		for timestamp := hlc.Timestamp(1); timestamp <= 30; timestamp++ {
 			for index := range 100 * channelCount {
-				shard.putKeys(timestamp, fmt.Sprintf("%02d/%02d/%04d", index%channelCount, timestamp, index))
+				// With random keys a scan needs every table, and the blocks have unequal lengths, of which memfs makes half wait.
+				shard.putKeys(timestamp, fmt.Sprintf("%02d/%07d", index%channelCount, random.IntN(10_000_000)))
 			}
 			shard.publishCheckpoint(0)
 			for channel := 0; isRead && channel < channelCount; channel++ {

@@ -260,3 +260,29 @@ func TestScansAtVaryingTimestampsBehindManyTombstonesAreCheap(t *testing.T) {
 	}
 	assert.Equal(t, scanCount, pageCount)
 }
+
+func TestColdPageReadsOnlyTheTablesThatHoldItsRows(t *testing.T) {
+	const tableCount, channelCount, tableRowCount = 6, 4, 200
+	shard := newFixtureWithOptions(t, Options{BlockCacheBytes: 1})
+	for sequence := range tableCount * tableRowCount {
+		for channel := range channelCount {
+			shard.Put(makeChannelKey(channel, sequence), make([]byte, 200), hlc.Timestamp(1+sequence), tombstone.RequestID{})
+		}
+		if (sequence+1)%tableRowCount == 0 {
+			shard.publishCheckpoint(0)
+		}
+	}
+	for sequence := 30; sequence < tableCount*tableRowCount-30; sequence += 37 {
+		for _, isReverse := range []bool{false, true} {
+			span, expectedLast := keyspan.Span{Start: makeChannelKey(1, sequence), End: makeChannelSpan(1).End}, sequence+19
+			if isReverse {
+				span, expectedLast = keyspan.Span{Start: makeChannelSpan(1).Start, End: makeChannelKey(1, sequence)}, sequence-20
+			}
+			previousCount := shard.engine.GetStats().CacheMissCount
+			rows, err := scanRows(shard.peekView(), span, hlc.MaxTimestamp, isReverse, 20)
+			require.NoError(t, err)
+			require.Equal(t, string(makeChannelKey(1, expectedLast)), rows[19].Key)
+			require.LessOrEqual(t, shard.engine.GetStats().CacheMissCount-previousCount, int64(3))
+		}
+	}
+}

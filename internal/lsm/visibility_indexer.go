@@ -16,6 +16,8 @@ import (
 // proportional to those, and zero for a tree that has neither. The unit is a step of a merge.
 const (
 	creditPerTombstone, creditPerExcessWork = 512, 8
+	// Updates and searches recur with every few tombstones, so each of their steps costs recurringWorkFactor.
+	recurringWorkFactor = 8
 	// eagerWorkPerTombstone bounds the new regions of a pass that is not in the background.
 	eagerWorkPerTombstone = 16
 )
@@ -26,7 +28,7 @@ const (
 	regionDivisor = 128
 	// updateDivisor gives the number of new tombstones that starts an update of the regions, and searchDivisor that of
 	// the ones outside all regions that starts a search for new regions.
-	updateDivisor, searchDivisor = 2048, 512
+	updateDivisor, searchDivisor = 2048, 256
 	// eagerDivisor gives the number of tombstones from which reads do not rely on the background alone: the tree
 	// is indexed when it opens, and its writer helps once the number that backlogDivisor gives is not indexed.
 	eagerDivisor, backlogDivisor = 8, 64
@@ -37,6 +39,8 @@ const (
 const (
 	// maxRequestCount bounds the spans that wait for a pass.
 	maxRequestCount = 1024
+	// Up to maxSearchBackoff searches that find nothing each double the tombstones until the next one.
+	maxSearchBackoff = 3
 	// maxPassWork bounds the new regions of a pass in the background, for which the writer may have to wait.
 	maxPassWork = 1 << 17
 )
@@ -48,7 +52,9 @@ type visibilityIndexer struct {
 	tree           *Tree
 	account        membudget.Account
 
-	hasBacklog atomic.Bool
+	// emptySearchCount counts the searches since the last one that found a span.
+	emptySearchCount atomic.Uint64
+	hasBacklog       atomic.Bool
 	// passMutex is held during a pass. It is taken before Tree.mutex.
 	passMutex sync.Mutex
 
@@ -202,7 +208,11 @@ func (indexer *visibilityIndexer) hasWorkLocked(view *View) bool {
 }
 
 func (indexer *visibilityIndexer) needsSearch(view *View, unindexedCount int) bool {
-	return unindexedCount >= indexer.getThreshold(searchDivisor) && view.tombstones.GetCount() >= indexer.getThreshold(regionDivisor)
+	// Fewer tombstones than one sample represents would change no result.
+	minCount := indexer.getThreshold(searchDivisor) << min(indexer.emptySearchCount.Load(), maxSearchBackoff)
+	tombstoneCount := view.tombstones.GetCount()
+	return unindexedCount >= max(minCount, tombstoneCount/tombstoneSampleCount) &&
+		tombstoneCount >= indexer.getThreshold(regionDivisor)
 }
 
 // runPass spends about the credit, but at most maxWork, on new regions. An update of existing ones may overdraw both.
@@ -248,6 +258,6 @@ func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) 
 		regions = regions.ReplaceRegions(result.span, added)
 	}
 	indexer.indexedThrough, indexer.passLimit, indexer.unindexedCount = indexer.examinedThrough, 0, pass.unindexedCount
-	indexer.credit -= pass.getWork()
+	indexer.credit -= pass.getWork() + (recurringWorkFactor-1)*(pass.updateWork+pass.selectionWork)
 	indexer.setRegionsLocked(next, regions)
 }

@@ -16,6 +16,8 @@ type indexingPass struct {
 	builder visibility.Builder
 	// No new keys are indexed once the work of reading and grouping has reached workLimit.
 	workLimit, readingWork, selectionWork int
+	// updateWork is the part of getBuildingWork that existing regions took.
+	updateWork int
 
 	// These start as the indexer's examinedThrough, unindexedCount and requestedSpans.
 	examinedThrough hlc.Timestamp
@@ -74,6 +76,10 @@ func (pass *indexingPass) indexSpans() {
 		deleted, work := view.findDeletedSpans(view.indexer.getThreshold(regionDivisor))
 		pass.spans, pass.selectionWork = append(pass.spans, deleted...), pass.selectionWork+work
 		searchedCount, pass.unindexedCount = pass.unindexedCount, 0
+		view.indexer.emptySearchCount.Add(1)
+		if len(deleted) > 0 {
+			view.indexer.emptySearchCount.Store(0)
+		}
 	}
 	for _, span := range pass.widenSpans() {
 		result := pass.indexSpan(cloneSpan(span))
@@ -87,7 +93,7 @@ func (pass *indexingPass) indexSpans() {
 	}
 }
 
-// selectOutdatedRegions adds the regions that new tombstones overlap to spans, and counts the tombstones that no region contains.
+// selectOutdatedRegions adds the sparse regions that new tombstones overlap to spans, and counts the tombstones that none contains.
 func (pass *indexingPass) selectOutdatedRegions() {
 	view := pass.view
 	if len(view.regions) == 0 {
@@ -97,12 +103,12 @@ func (pass *indexingPass) selectOutdatedRegions() {
 	isSelected := map[*visibility.Region]bool{}
 	for _, added := range view.tombstones.ListOverlapping(view.span, pass.examinedThrough, hlc.MaxTimestamp) {
 		overlapping := view.regions.ListOverlapping(added.Span)
-		if len(overlapping) != 1 || !overlapping[0].Span.ContainsSpan(added.Span) {
+		if len(overlapping) != 1 || !overlapping[0].Span.ContainsSpan(added.Span) || !overlapping[0].IsSparse() {
 			pass.unindexedCount++
 		}
 		pass.selectionWork += 1 + len(overlapping)
 		for _, region := range overlapping {
-			if !isSelected[region] {
+			if region.IsSparse() && !isSelected[region] {
 				isSelected[region], pass.spans = true, append(pass.spans, region.Span)
 			}
 		}
@@ -156,7 +162,9 @@ func (pass *indexingPass) indexSpan(span keyspan.Span) indexedSpan {
 // indexPart returns a region that starts with part, or nil. previous is nil, or has the span part.
 func (pass *indexingPass) indexPart(part keyspan.Span, previous *visibility.Region) (region *visibility.Region) {
 	if previous != nil && previous.ValidThrough >= pass.view.gcThreshold {
+		previousWork := pass.getBuildingWork()
 		region = pass.builder.UpdateRegion(previous, pass.view.getMinLoadedOrigin())
+		pass.updateWork += pass.getBuildingWork() - previousWork
 	}
 	if region == nil && !pass.isAtWorkLimit() {
 		region = pass.builder.BuildRegion(part, pass.isAtWorkLimit)

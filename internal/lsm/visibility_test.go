@@ -182,3 +182,16 @@ func TestWriterIndexesWhatTheBackgroundHasNot(t *testing.T) {
 	shard.deleteRange("b", "c", 2)
 	require.False(t, shard.HasIndexingBacklog())
 }
+
+func TestFrequentSmallDeletesAmongMoreRowsCostLittle(t *testing.T) {
+	const tombstoneCount, channelCount, rowsPerTombstone = 4000, 8, 20
+	shard, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	for index := range tombstoneCount {
+		timestamp, channel, firstRow := hlc.Timestamp(2+2*index), index%channelCount, index/channelCount*rowsPerTombstone
+		for row := range rowsPerTombstone {
+			shard.putKeys(timestamp, string(makeChannelKey(channel, firstRow+row)))
+		}
+		shard.deleteRange(string(makeChannelKey(channel, firstRow)), string(makeChannelKey(channel, firstRow+1+random.IntN(19))), timestamp)
+	}
+	require.Less(t, shard.engine.GetStats().VisibilityBytes, int64(20*tombstoneCount))
+}

@@ -19,10 +19,18 @@ func (cursor *Cursor) SetReadMode(mode ReadMode) { cursor.readMode = max(cursor.
 // and their disk reads overlap. It ignores closed cursors. Calling it is optional. Its only error is ErrWouldBlock.
 func SeekTogether(cursors []Cursor) error {
 	descendCachedBlocks(cursors)
+	err := readFirstBlocks(cursors)
+	if err == nil && resumeInterleavedCursors(cursors) {
+		err = readFirstBlocks(cursors)
+	}
+	return err
+}
+
+func readFirstBlocks(cursors []Cursor) error {
 	for isWaiting := true; isWaiting; {
 		isWaiting = false
 		for index := range cursors {
-			for cursor := &cursors[index]; cursor.needsFileRead(); {
+			for cursor := &cursors[index]; cursor.needsFileRead() && !cursor.deferFirstBlock(); {
 				if cursor.readMode == ReadCached || !cursor.tryEnterChild() {
 					isWaiting = true
 					break
@@ -43,7 +51,7 @@ func SeekTogether(cursors []Cursor) error {
 
 // needsFileRead reports whether a scan has yet to reach its first data block.
 func (cursor *Cursor) needsFileRead() bool {
-	if len(cursor.path) == 0 || cursor.leaf.block != nil {
+	if len(cursor.path) == 0 || cursor.leaf.block != nil || cursor.isDeferred {
 		return false
 	}
 	parent := &cursor.path[len(cursor.path)-1]
@@ -88,6 +96,7 @@ func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*
 	}
 	if cursor.filter != nil {
 		cursor.filter.ExcessWork += len(child.data) / BytesPerWork
+		cursor.filter.LoadingWork += len(child.data) / BytesPerWork
 	}
 	if cursor.mode != ModeBulk {
 		parent.markReferenced() // Its eviction would take its children with it.

@@ -13,13 +13,13 @@ import (
 // per data block. The block cache holds those that are in use unpacked. See journal/table-index.md.
 const (
 	// An index block ends at indexBlockBytes of unpacked records, if it has minIndexRecordCount.
-	indexBlockBytes     = 4 << 10
-	minIndexRecordCount = 16
-	maxIndexBlockBytes  = minIndexRecordCount * (recordHeaderBytes + MaxKeyBytes + blockHandleBytes + largeBytesFieldBytes)
-	// largeBytesFieldBytes is below the length of any filter, which is at that position in format version 1.
+	indexBlockBytes      = 4 << 10
+	minIndexRecordCount  = 16
+	maxIndexBlockBytes   = minIndexRecordCount * (recordHeaderBytes + 2*MaxKeyBytes + firstKeyOffset)
 	largeBytesFieldBytes = 6
-	// packedFieldCount is the number of varints in a packed record. Format version 2 lacks the last.
-	packedFieldCount = 6
+	firstKeyOffset       = blockHandleBytes + largeBytesFieldBytes
+	// packedFieldCount is the number of varints in a packed record. Earlier encodings lack the last one or two.
+	packedFieldCount = 7
 	// indexChunkBytes is the unit in which the packed index is read and cached.
 	indexChunkBytes = 32 << 10
 )
@@ -34,14 +34,16 @@ type childReference struct {
 	handle       blockHandle
 	// largeBytes is the decoded length of the large data blocks under the child.
 	largeBytes int64
+	// firstKey is empty unless the child is a data block that follows a gap.
+	firstKey []byte
 }
 
 // getValueBytes returns the length of the unpacked record's value.
 func (reference *childReference) getValueBytes() int {
-	if reference.largeBytes == 0 {
+	if reference.largeBytes == 0 && len(reference.firstKey) == 0 {
 		return blockHandleBytes
 	}
-	return blockHandleBytes + largeBytesFieldBytes
+	return firstKeyOffset + len(reference.firstKey)
 }
 
 // getLargeBytes returns childReference.largeBytes of a record, from format version 3 on.
@@ -85,16 +87,20 @@ func (level *indexLevel) addReference(added childReference) {
 	sharedLength := GetCommonPrefixLength(last.key, added.key)
 	for _, field := range [packedFieldCount]int64{
 		int64(sharedLength), int64(len(added.key) - sharedLength), int64(added.maxTimestamp - last.maxTimestamp),
-		added.handle.offset - last.handle.getEnd(), added.handle.length, added.largeBytes,
+		added.handle.offset - last.handle.getEnd(), added.handle.length, added.largeBytes, int64(len(added.firstKey)),
 	} {
 		packed.records = binary.AppendVarint(packed.records, field)
 	}
 	packed.records = append(packed.records, added.key[sharedLength:]...)
+	if len(added.firstKey) > 0 {
+		sharedLength = GetCommonPrefixLength(added.key, added.firstKey)
+		packed.records = append(binary.AppendVarint(packed.records, int64(sharedLength)), added.firstKey[sharedLength:]...)
+	}
 	packed.recordCount++
 	packed.unpackedBytes += recordHeaderBytes + len(added.key) + added.getValueBytes()
 	packed.largeBytes += added.largeBytes
 	packed.maxTimestamp = max(packed.maxTimestamp, added.maxTimestamp)
-	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle, added.largeBytes}
+	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle, added.largeBytes, nil}
 }
 
 func (packed *packedBlock) isFull() bool {
@@ -129,14 +135,27 @@ func unpackIndex(destination, payload []byte, fieldCount int) ([]byte, error) {
 		}
 		last.maxTimestamp += hlc.Timestamp(fields[2])
 		last.handle, last.largeBytes = blockHandle{last.handle.getEnd() + fields[3], fields[4]}, fields[5]
-		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, last.getValueBytes())
+		firstKeyLength, valueBytes := int(uint16(fields[6])), last.getValueBytes()
+		if firstKeyLength != 0 {
+			valueBytes = firstKeyOffset + firstKeyLength
+		}
+		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, valueBytes)
 		keyOffset := len(destination)
 		destination = append(append(destination, last.key[:sharedLength]...), payload[:suffixLength]...)
 		last.key, payload = destination[keyOffset:], payload[suffixLength:]
-		if destination = last.handle.appendTo(destination); last.largeBytes != 0 {
+		destination = last.handle.appendTo(destination)
+		if valueBytes > blockHandleBytes {
 			var field [8]byte
 			binary.LittleEndian.PutUint64(field[:], uint64(last.largeBytes))
 			destination = append(destination, field[:largeBytesFieldBytes]...)
+		}
+		if firstKeyLength != 0 {
+			prefixLength, length := binary.Varint(payload)
+			end := length + firstKeyLength - int(prefixLength)
+			if length <= 0 || uint64(prefixLength) > uint64(min(firstKeyLength, len(last.key))) || end > len(payload) {
+				return nil, errInvalidPackedIndex
+			}
+			destination, payload = append(append(destination, last.key[:prefixLength]...), payload[length:end]...), payload[end:]
 		}
 	}
 	return destination, nil

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -103,19 +102,28 @@ func (writer *Writer) storeHoles(end *footer) {
 	writer.err = cmp.Or(writer.err, err)
 	slices.SortFunc(kept, func(left, right blockHandle) int { return cmp.Compare(left.offset, right.offset) })
 	var encoded []byte
-	var offset int64
+	var offset, firstNewOffset int64
+	hasNewHole := false
 	for _, next := range append(kept, blockHandle{offset: source.Length}) {
 		if unused := (blockHandle{offset, next.offset - offset}); unused.length > 0 {
 			for len(previousHoles) > 0 && previousHoles[0].offset < offset {
 				previousHoles = previousHoles[1:]
 			}
-			encoded = hole{unused, len(previousHoles) == 0 || previousHoles[0].blockHandle != unused}.appendTo(encoded)
+			isNew := len(previousHoles) == 0 || previousHoles[0].blockHandle != unused
+			if isNew && !hasNewHole {
+				hasNewHole, firstNewOffset = true, offset
+				if len(previousHoles) > 0 && previousHoles[0].offset == offset {
+					firstNewOffset = previousHoles[0].getEnd()
+				}
+			}
+			encoded = hole{unused, isNew}.appendTo(encoded)
 			end.unusedBytes += unused.length
 			end.freedBytes += max(unused.getEnd()/pageBytes-(offset+pageBytes-1)/pageBytes, 0) * pageBytes
 		}
 		offset = next.getEnd()
 	}
-	end.previousLength, end.holes = source.Length, writer.storeBlock((&Entry{Value: encoded}).AppendRecord(nil))
+	list := Entry{Key: binary.AppendVarint(nil, firstNewOffset), Value: encoded}
+	end.previousLength, end.holes = source.Length, writer.storeBlock(list.AppendRecord(nil))
 }
 
 func (unused hole) appendTo(destination []byte) []byte {
@@ -149,11 +157,19 @@ func (table *Table) readHoles() (holes []hole, _ error) {
 // InspectFile reports whether the file still has data of the previous revision, and of a later one that was not adopted.
 func (table *Table) InspectFile() (hasPrevious, hasLater bool, _ error) {
 	size, err := table.store.files.getSize(table.Number)
-	var trailer, zeros [footerTrailerBytes]byte
-	if err == nil && table.IsRevision() {
-		err = table.store.files.readAt(table.Number, trailer[:], table.previousLength-footerTrailerBytes, ReadBlocking)
+	if err != nil || !table.IsRevision() {
+		return false, size > table.Length, err
 	}
-	return !bytes.Equal(trailer[:], zeros[:]), size > table.Length, err
+	list, err := (&blockReader{}).readBlock(table, table.holes, false, readOnce)
+	if err != nil {
+		return false, false, err
+	}
+	// After a crash in TrimFile, the trailer remains. In a copy that was made during TrimFile, the first unused block does.
+	firstNewOffset, _ := binary.Varint(list.getKey(0))
+	var remains, zeros [recordHeaderBytes + footerTrailerBytes]byte
+	err = errors.Join(table.store.files.readAt(table.Number, remains[:recordHeaderBytes], firstNewOffset, readOnce),
+		table.store.files.readAt(table.Number, remains[recordHeaderBytes:], table.previousLength-footerTrailerBytes, readOnce))
+	return remains != zeros, size > table.Length, err
 }
 
 // TrimFile durably removes all other revisions from the file. Nothing may read or write those.
@@ -170,9 +186,9 @@ func (table *Table) TrimFile() error {
 	if err != nil {
 		return table.store.files.makeOpenError(table.Number, err)
 	}
-	// The end of the previous footer goes last, so that InspectFile can tell whether the rest is gone.
+	// The first hole and the end of the previous footer go last, so that InspectFile can tell whether the rest is gone.
 	err = file.Truncate(table.Length)
-	for _, unused := range holes {
+	for _, unused := range slices.Backward(holes) {
 		if unused.isNew && err == nil {
 			err = file.PunchHole(unused.offset, min(unused.getEnd(), table.previousLength-footerTrailerBytes)-unused.offset)
 		}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -85,7 +86,8 @@ type Sampler struct {
 	spans []keyspan.Span
 	// unread is a stack.
 	unread []chosenSubtree
-	phase  SamplePhase
+	// random has a fixed seed. A SamplePhase would alias with blocks that end at the gaps between equal channels.
+	random rand.PCG
 	reader blockReader
 	leaf   block
 	err    error
@@ -129,7 +131,7 @@ func (sampler *Sampler) chooseChildren(parent *block, subtree chosenSubtree) {
 				childBlockCount = max(childBlockCount, int(int64(blockCount)*size/totalSize))
 			}
 			stratum := group[:length]
-			for offset := int64(sampler.phase.ChooseIndex(int(size))); offset >= stratum[0].size; stratum = stratum[1:] {
+			for offset := int64(sampler.random.Uint64() % uint64(size)); offset >= stratum[0].size; stratum = stratum[1:] {
 				offset -= stratum[0].size
 			}
 			weight := subtree.weight * float64(size) / float64(stratum[0].size)

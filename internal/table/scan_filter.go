@@ -13,6 +13,10 @@ type ScanFilter struct {
 	ReadTimestamp hlc.Timestamp
 	// ExcessWork estimates the work that the scan's rows do not account for, in steps of a merge.
 	ExcessWork int
+	// LoadingWork is what uncached blocks have added to ExcessWork.
+	LoadingWork int
+	// RowCount is the number of rows that the scan has visited.
+	RowCount int
 }
 
 // These convert the work of cursors to steps of a merge, which take about 100 ns.

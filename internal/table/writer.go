@@ -42,6 +42,7 @@ type Writer struct {
 	compression   Compression
 	isOverwriting bool
 	sampler       spaceSampler
+	gaps          gapDetector
 	// reviser is nil unless the table is a revision.
 	reviser *reviser
 	// unindexed describes the last data block. It has a handle from when that is stored until the next key is known.
@@ -93,7 +94,7 @@ func (store *Store) newWriter(number Number, id ID, file env.File, compression C
 
 // Add appends entry, which must sort after the previous one.
 func (writer *Writer) Add(entry *Entry) error {
-	if len(writer.records)+entry.GetRecordSize() > max(blockBytes, blockToKeyRatio*len(entry.Key)) {
+	if len(writer.records)+entry.GetRecordSize() > max(blockBytes, blockToKeyRatio*len(entry.Key)) || writer.gaps.followsGap(entry.Key) {
 		writer.finishDataBlock()
 	}
 	writer.observeEntry(entry)
@@ -105,15 +106,26 @@ func (writer *Writer) Add(entry *Entry) error {
 func (writer *Writer) observeEntry(entry *Entry) {
 	reference := &writer.unindexed
 	if reference.handle.length != 0 {
-		reference.key = shortenSeparator(append(reference.key[:0], writer.collector.lastKey...), entry.Key)
-		writer.index.addReference(*reference)
-		reference.handle, reference.maxTimestamp = blockHandle{}, 0
+		writer.indexLastBlock(entry.Key)
 	}
 	reference.maxTimestamp = max(reference.maxTimestamp, entry.Timestamp)
 	if isNewKey := writer.collector.addEntry(entry); isNewKey {
 		if writer.hashes = append(writer.hashes, hashKey(entry.Key)); len(writer.hashes) == filterKeyCount {
 			writer.finishFilterBlock()
 		}
+	}
+}
+
+func (writer *Writer) indexLastBlock(nextKey []byte) {
+	reference, followsGap := &writer.unindexed, writer.gaps.followsGap(nextKey)
+	reference.key = append(reference.key[:0], writer.collector.lastKey...)
+	if !followsGap {
+		reference.key = shortenSeparator(reference.key, nextKey)
+	}
+	writer.index.addReference(*reference)
+	reference.handle, reference.maxTimestamp, reference.firstKey = blockHandle{}, 0, reference.firstKey[:0]
+	if followsGap {
+		reference.firstKey, writer.gaps.prefix = append(reference.firstKey, nextKey...), writer.gaps.prefix[:0]
 	}
 }
 
@@ -137,6 +149,7 @@ func (writer *Writer) addStoredBlock(records []byte, locateBlock func() blockHan
 func (writer *Writer) observeDataBlock(records []byte, handle blockHandle) {
 	sampler := &writer.sampler
 	writer.unindexed.handle, writer.unindexed.largeBytes = handle, countLargeBytes(len(records))
+	writer.gaps.observeBlock(records, writer.collector.lastKey)
 	sampler.addBlock(records, handle.length)
 	sampler.lastKey, sampler.lastTimestamp = append(sampler.lastKey[:0], writer.collector.lastKey...), writer.collector.lastTimestamp
 }
@@ -235,7 +248,7 @@ func (writer *Writer) storeIndex() (end footer) {
 		for _, packed := range level {
 			encoded = packed.appendTo(encoded[:0])
 			end.root = writer.storeEncodedBlock(encoded)
-			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root, packed.largeBytes})
+			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root, packed.largeBytes, nil})
 		}
 		if end.height++; len(level) == 1 {
 			end.indexBytes = end.root.offset - startOffset

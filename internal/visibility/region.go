@@ -42,8 +42,9 @@ type Region struct {
 	ValidFrom, ValidThrough hlc.Timestamp
 
 	// segments divide the list of all groups, which is sorted by FirstKey.
-	segments     []segmentReference
-	segmentBytes int64
+	segments               []segmentReference
+	segmentBytes           int64
+	groupCount, endedCount int
 }
 
 // segmentReference repeats what an iterator needs to omit a segment without a cache miss.
@@ -60,12 +61,19 @@ func (region *Region) appendSegment(added *segment) {
 		reference.prefixMaxKey = region.segments[count-1].prefixMaxKey
 	}
 	region.segments = append(region.segments, reference)
+	region.groupCount, region.endedCount = region.groupCount+len(added.lifetimes), region.endedCount+added.endedCount
 	region.segmentBytes += added.getMemoryBytes() + int64(unsafe.Sizeof(reference))
 }
 
 // GetMemoryBytes returns the memory of the region, in constant time.
 func (region *Region) GetMemoryBytes() int64 {
 	return int64(unsafe.Sizeof(*region)) + int64(len(region.Span.Start)+len(region.Span.End)) + region.segmentBytes
+}
+
+// IsSparse reports whether a latest scan without the region would skip several groups for each one that it returns.
+func (region *Region) IsSparse() bool {
+	const minEndedRatio = 8
+	return region.endedCount >= minEndedRatio*(region.groupCount-region.endedCount)
 }
 
 // LimitValidity returns the region with a ValidThrough of at most timestamp, or nil if that is below ValidFrom.

@@ -31,6 +31,8 @@ type segment struct {
 	maxKey []byte
 	// lastChange is the highest timestamp at which a version becomes visible or ceases to be.
 	lastChange, minUntil hlc.Timestamp
+	// endedCount is the number of groups that are no longer visible.
+	endedCount int
 }
 
 // groupRecord locates a group's first key, which its last key follows. lastKeyLength is zero if both are equal.
@@ -54,6 +56,7 @@ func newSegment(groups []Group) *segment {
 		result.minUntil, result.lastChange = min(result.minUntil, group.Until), max(result.lastChange, group.LastCommit)
 		if group.Until != hlc.MaxTimestamp {
 			result.lastChange = max(result.lastChange, group.Until)
+			result.endedCount++
 		}
 	}
 	result.keys = make([]byte, 0, keyBytes)
