@@ -69,7 +69,7 @@ func TestQueuedVersionScansAreBounded(t *testing.T) {
 		var servedCount, refusedCount int
 		leader.process.Post(func() {
 			for range scanCount {
-				leader.Store.Inspector.ScanVersions(shardID, request.Span.GetKeySpan(), request, nil, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
+				leader.Store.Inspector.ScanVersions("", shardID, request.Span.GetKeySpan(), request, nil, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
 					if failure == nil {
 						servedCount++
 					} else if assert.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code) {
@@ -81,4 +81,26 @@ func TestQueuedVersionScansAreBounded(t *testing.T) {
 		cluster.waitUntil(func() bool { return servedCount+refusedCount == scanCount })
 		require.Equal(t, 32, servedCount)
 	}
+}
+
+func TestOneUserLeavesVersionScansForOthers(t *testing.T) {
+	cluster := startCluster(t, 1)
+	put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("a")}}}
+	commit := cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: put}).Write.CommitTimestamp
+	leader, shardID := cluster.findLeader("a")
+	request := &pb.ScanVersionsRequest{Span: newUnboundedSpan(), StartTimestamp: commit, ReadTimestamp: commit}
+	servedCounts, answeredCount, span := map[string]int{}, 0, request.Span.GetKeySpan()
+	leader.process.Post(func() {
+		for index := range 200 {
+			user := []string{"greedy", "other"}[index/100]
+			leader.Store.Inspector.ScanVersions(user, shardID, span, request, nil, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
+				answeredCount++
+				if failure == nil {
+					servedCounts[user]++
+				}
+			})
+		}
+	})
+	cluster.waitUntil(func() bool { return answeredCount == 200 })
+	require.Equal(t, map[string]int{"greedy": 16, "other": 8}, servedCounts)
 }

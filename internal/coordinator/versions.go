@@ -27,6 +27,6 @@ func (handler *shardHandler) scanVersions(descriptor *pb.ShardDescriptor) {
 		handler.finishCovered(descriptor, &coordinatorpb.ShardResponse{Versions: page, Error: failure})
 	}
 	handler.authorizeRequest(handler.request.Principal, scan, func(guard store.Guard) {
-		handler.coordinator.options.Store.Inspector.ScanVersions(handler.shardID, span, request, guard, respond)
+		handler.coordinator.options.Store.Inspector.ScanVersions(handler.request.Principal, handler.shardID, span, request, guard, respond)
 	})
 }

@@ -1,6 +1,6 @@
 # A tenant with many shards makes other tenants' exports fail
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of the last fixes. `128b67c` has it too, and worse.
 
@@ -12,7 +12,10 @@ all calls on one shard, each took at most 0.5 s. No answer was wrong, and no nod
 Both semaphores have the scope in their key, so only their bytes limit a user's running calls. A user with n shards runs 4n version scans
 on a node, which has room for 32.
 
-**What is left:** No fix was attempted, for lack of time. Semaphores per user and per node over all scopes, acquired last, would bound the
-calls. Calls for a shard without a leader would have to be exempt, and each user needs a share of the version scans.
+**Fix:** A user gets only as many of a node's version scans as remain free, so at most 16. `TestOneUserLeavesVersionScansForOthers` covers that.
+The load above was not repeated.
+
+**What is left:** The receiving node still runs, and retries, 4n calls of that user. A limit over all scopes, acquired last, would bound them.
+Calls for a shard without a leader would have to be exempt.
 
 **Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server/guard` shows the missing bound, not the delays.

@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -31,6 +32,7 @@ type Options struct {
 // Inspector runs reads as env.TaskInspect, and bounds their number. It belongs to the node's event loop.
 type Inspector struct {
 	Options
-	// usageEstimateCount and versionScanCount are the numbers of those tasks on the executor.
-	usageEstimateCount, versionScanCount int
+	// usageEstimateCount and versionScans hold the numbers of those tasks on the executor.
+	usageEstimateCount int
+	versionScans       limiter.Limiter
 }

@@ -17,21 +17,33 @@ import (
 // outlives its callers.
 const maxVersionScanCount = 32
 
-// ScanVersions reads one page of request from span, the part of it that the shard holds. done runs on the loop.
-func (inspector *Inspector) ScanVersions(id identity.ShardID, span keyspan.Span, request *pb.ScanVersionsRequest, guard replica.Guard,
-	done func(*pb.ScanVersionsResponse, *pb.Error),
+// admitVersionScan leaves a share for other users, unless user is empty, as all are without TLS.
+func (inspector *Inspector) admitVersionScan(user string) bool {
+	scans := &inspector.versionScans
+	scans.Limit = maxVersionScanCount
+	if user == "" && scans.GetFree() > 0 {
+		scans.ChargeShare(user, 1)
+		return true
+	}
+	return scans.TryAcquireShare(user, 1)
+}
+
+// ScanVersions reads one page of the request of user from span, the part of it that the shard holds. done runs on the loop.
+func (inspector *Inspector) ScanVersions(user string, id identity.ShardID, span keyspan.Span, request *pb.ScanVersionsRequest,
+	guard replica.Guard, done func(*pb.ScanVersionsResponse, *pb.Error),
 ) {
 	isQueued := false
 	admit := func() *pb.Error {
-		if isQueued = inspector.versionScanCount < maxVersionScanCount; !isQueued {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d version scans in progress", inspector.NodeID, maxVersionScanCount)
+		isQueued = inspector.admitVersionScan(user)
+		if !isQueued {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d version scans in progress, %d of them for this user",
+				inspector.NodeID, inspector.versionScans.GetUsed(), inspector.versionScans.GetShare(user))
 		}
-		inspector.versionScanCount++
 		return nil
 	}
 	finish := func(page *pb.ScanVersionsResponse, failure *pb.Error) {
 		if isQueued {
-			inspector.versionScanCount--
+			inspector.versionScans.ReleaseShare(user, 1)
 		}
 		done(page, failure)
 	}
