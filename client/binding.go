@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/recipient"
@@ -15,6 +16,8 @@ type binding struct {
 	// ancestry is guarded by Client.routeMutex. Its cluster ID does not change after Dial.
 	ancestry recipient.Ancestry
 	isFirst  bool
+	// routeCursor is nil until the first response to GetRoutes has been merged.
+	routeCursor atomic.Pointer[routeCursor]
 	// lifetime ends with Close, or with a cause that matches ErrClusterReplaced.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc

@@ -78,7 +78,7 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 		}
 	}
 	if len(rows) > chunksPerNode*maxChunkRowCount {
-		_, _ = client.GetRoutes(ctx) // No chunk reports an old route, which only makes a node forward it.
+		client.fetchRouteChanges(ctx) // No chunk reports an old route, which only makes a node forward it.
 	}
 	chunksByLeader := client.divideRows(messages, sortDistinctRows(messages, template))
 	err := client.sendChunks(ctx, chunksByLeader, template)

@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// refreshInterval separates requests for all routes and addresses, unless calls need them sooner.
+// refreshInterval separates requests for the changes of routes and addresses, unless calls need them sooner.
 const refreshInterval = time.Minute
 
 // stall is a node that calls under route wait for. node is zero for calls that wait for their next attempt.
@@ -28,7 +28,7 @@ type probeResult struct {
 	endTime    time.Duration
 }
 
-// refresher is the state of the requests for all routes and addresses.
+// refresher is the state of the requests for the changes of routes and addresses.
 type refresher struct {
 	isRunning          atomic.Bool
 	startTime, backoff time.Duration
@@ -123,6 +123,6 @@ func (monitor *monitor) refreshRoutes(isNeeded bool, now time.Duration) {
 		defer refresher.isRunning.Store(false)
 		ctx, cancel := context.WithTimeout(client.lifetime, routing.AttemptTimeout)
 		defer cancel()
-		_, _ = client.GetRoutes(ctx) // The waiting calls report their own failures.
+		client.fetchRouteChanges(ctx) // The waiting calls report their own failures.
 	})
 }

@@ -26,9 +26,25 @@ const (
 	maxRouteAddresses = 8
 )
 
+// routeCursor describes a response that the client has merged. A request with it gets only the changes since, from any node.
+type routeCursor struct {
+	encoded []byte
+	nodes   []*pb.NodeAddress
+}
+
 // GetRoutes returns one node's view of all shards and nodes, and updates the client's own view.
 // The client does so by itself when it needs to.
 func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, error) {
+	return client.fetchRoutesFromAnyNode(ctx, nil)
+}
+
+// fetchRouteChanges updates the client's view. After a failure the view stays as it is.
+func (client *Client) fetchRouteChanges(ctx context.Context) {
+	_, _ = client.fetchRoutesFromAnyNode(ctx, client.binding.Load().routeCursor.Load())
+}
+
+// fetchRoutesFromAnyNode returns the first result of fetchRoutes that is not an error.
+func (client *Client) fetchRoutesFromAnyNode(ctx context.Context, cursor *routeCursor) (*pb.GetRoutesResponse, error) {
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	type reply struct {
@@ -43,7 +59,7 @@ func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, err
 			address := addresses[startedCount]
 			startedCount++
 			go func() {
-				response, err := client.fetchRoutes(ctx, address)
+				response, err := client.fetchRoutes(ctx, address, cursor)
 				replies <- reply{response, err}
 			}()
 		}
@@ -86,14 +102,21 @@ func (client *Client) listRouteAddresses() []string {
 	return addresses
 }
 
-func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetRoutesResponse, error) {
+// fetchRoutes merges and returns the changes since cursor, or all routes if cursor is nil.
+func (client *Client) fetchRoutes(ctx context.Context, address string, cursor *routeCursor) (*pb.GetRoutesResponse, error) {
+	if cursor == nil {
+		cursor = &routeCursor{}
+	}
 	response, _, err := callAddress(ctx, client, []string{address}, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
-		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
+		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{Cursor: cursor.encoded})
 	})
 	if err == nil {
 		err = response.CheckAPIVersion()
 	}
 	if err == nil {
+		if len(response.Nodes) == 0 {
+			response.Nodes = cursor.nodes
+		}
 		err = client.installRoutes(response, address, true)
 	}
 	if err != nil {
@@ -104,7 +127,7 @@ func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetR
 
 // installRoutes merges the response that address sent. A known node keeps its address until it is
 // down: a node behind a proxy is reachable only at its endpoint, and the sender's view may be old.
-// isComplete tells that the response covers every shard, and so names every node with a replica.
+// isComplete tells that the response names every node with a replica.
 func (client *Client) installRoutes(response *pb.GetRoutesResponse, address string, isComplete bool) error {
 	var removed []*connection
 	defer func() {
@@ -121,7 +144,9 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	}
 	current.ancestry = recipient.ReadAncestry(response)
 	addresses := map[identity.NodeID]string{}
+	cursor := &routeCursor{encoded: slices.Clone(response.Cursor)} // The caller of GetRoutes owns response.
 	for _, node := range response.Nodes {
+		cursor.nodes = append(cursor.nodes, &pb.NodeAddress{NodeId: node.NodeId, Address: node.Address})
 		addresses[identity.NodeID(node.NodeId)] = node.Address
 	}
 	if _, isShared := current.sharedAddresses.Load(address); !isShared {
@@ -142,6 +167,7 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 		}
 	}
 	client.mergeRoutes(response.Routes)
+	current.routeCursor.Store(cursor)
 	return nil
 }
 

@@ -127,3 +127,8 @@ func (gate *Gate) GetRolesSequence(user string) uint64 {
 func (gate *Gate) ClipRoutes(user string, routes []*pb.Route) []*pb.Route {
 	return gate.current.Load().policy.ClipRoutes(user, routes)
 }
+
+// GetRouteScope is Policy.GetRouteScope under the current roles.
+func (gate *Gate) GetRouteScope(user string) security.RouteScope {
+	return gate.current.Load().policy.GetRouteScope(user)
+}

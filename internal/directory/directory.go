@@ -87,6 +87,8 @@ type Directory struct {
 	sequence uint64
 	// hints holds the leaders that the current service has announced.
 	hints map[identity.ShardID]*directorypb.LeaderHint
+	// leaderLog holds the changes of leaders, across services.
+	leaderLog catalog.LeaderLog
 	// seedAddresses holds the addresses of nodes that the catalog may lack.
 	seedAddresses map[identity.NodeID]string
 	// observedPeers holds other nodes that the catalog may lack, whose addresses the transport has.
@@ -277,6 +279,7 @@ func (directory *Directory) GetStats() Stats {
 func (directory *Directory) applyRecord(record *directorypb.Record) {
 	for _, id := range directory.catalog.Put(record) {
 		delete(directory.hints, id)
+		directory.leaderLog.RemoveShard(id)
 	}
 	directory.sequence = record.Sequence
 	directory.observeRecord(record)

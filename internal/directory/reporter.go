@@ -275,6 +275,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.applyRecord(record)
 	}
 	reporter.hintSequence = feed.HintSequence
+	reporter.leaderLog.AddFeed(feed)
 	for _, hint := range feed.Hints {
 		reporter.hints[identity.ShardID(hint.ShardId)] = hint
 		reporter.publishShard(identity.ShardID(hint.ShardId))

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -24,4 +25,27 @@ func (policy *Policy) ClipRoutes(user string, routes []*pb.Route) (clipped []*pb
 		clipped = append(clipped, route)
 	}
 	return clipped
+}
+
+// RouteScope is a digest of the spans whose routes a user may see. It is the same on every node.
+type RouteScope uint64
+
+// The scopes of users that see no route, and every route.
+const (
+	EmptyScope RouteScope = iota
+	UnlimitedScope
+)
+
+// GetRouteScope returns a value that changes whenever the result of ClipRoutes for user may.
+func (policy *Policy) GetRouteScope(user string) (scope RouteScope) {
+	granted := policy.users[user]
+	if granted.level >= LevelMonitor {
+		return UnlimitedScope
+	}
+	for _, set := range granted.visible {
+		for _, span := range set {
+			scope += RouteScope(xxhash.Sum64(span.Start) + 3*xxhash.Sum64(span.End))
+		}
+	}
+	return scope
 }

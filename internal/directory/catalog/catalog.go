@@ -4,6 +4,8 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -20,16 +22,20 @@ type Catalog struct {
 	shardIDs []identity.ShardID
 	// idsByStart has the shards in the order of compareStarts.
 	idsByStart []identity.ShardID
+	// replicaCounts has no zero values.
+	replicaCounts map[identity.NodeID]int
 }
 
 // New returns an empty Catalog.
-func New() *Catalog { return new(Catalog) }
+func New() *Catalog { return &Catalog{replicaCounts: map[identity.NodeID]int{}} }
 
 // Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
 // It returns the shards that record has replaced, and so removed.
 func (catalog *Catalog) Put(record *directorypb.Record) (removedIDs []identity.ShardID) {
 	removedIDs = catalog.removeReplacedShards(record.Shard)
 	key := GetKey(record)
+	catalog.addReplicaCounts(catalog.Get(key).GetShard(), -1)
+	catalog.addReplicaCounts(record.Shard, 1)
 	if !catalog.records.Put(key, record.Sequence, record) {
 		return removedIDs
 	}
@@ -57,6 +63,11 @@ func (catalog *Catalog) GetLastSequence() uint64 { return catalog.records.GetLas
 // ListRecords returns all records in sequence order.
 func (catalog *Catalog) ListRecords() []*directorypb.Record {
 	return slices.Collect(catalog.records.ListFrom(0))
+}
+
+// ListRecordsAfter yields the records with a sequence above sequence, in order.
+func (catalog *Catalog) ListRecordsAfter(sequence uint64) iter.Seq[*directorypb.Record] {
+	return catalog.records.ListFrom(sequence + 1)
 }
 
 // GetNodeIDs returns the sorted IDs of all nodes. The result is read-only, and valid until the next Put.
@@ -99,13 +110,23 @@ func (catalog *Catalog) ListNodes() []*directorypb.NodeRecord {
 
 // CountReplicas returns the number of descriptors that name each node.
 func (catalog *Catalog) CountReplicas() map[identity.NodeID]int {
-	counts := map[identity.NodeID]int{}
-	for _, shardID := range catalog.shardIDs {
-		for _, replica := range catalog.GetShard(shardID).Replicas {
-			counts[replica.GetNode()]++
+	return maps.Clone(catalog.replicaCounts)
+}
+
+// ListReplicaNodes returns the registered nodes that any descriptor names, in ID order.
+func (catalog *Catalog) ListReplicaNodes() []identity.NodeID {
+	return slices.DeleteFunc(slices.Clone(catalog.nodeIDs), func(node identity.NodeID) bool { return catalog.replicaCounts[node] == 0 })
+}
+
+// addReplicaCounts adds delta to the count of each node of descriptor, which may be nil.
+func (catalog *Catalog) addReplicaCounts(descriptor *pb.ShardDescriptor, delta int) {
+	for _, replica := range descriptor.GetReplicas() {
+		node := replica.GetNode()
+		catalog.replicaCounts[node] += delta
+		if catalog.replicaCounts[node] == 0 {
+			delete(catalog.replicaCounts, node)
 		}
 	}
-	return counts
 }
 
 // IsRecoveryUnfinished reports whether the cluster record counts fewer finished recoveries than recoveries has.

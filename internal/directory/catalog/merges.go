@@ -63,6 +63,7 @@ func (catalog *Catalog) removeReplacedShards(descriptor *pb.ShardDescriptor) []i
 	for _, id := range ids {
 		isRemoved := func(other identity.ShardID) bool { return other == id }
 		catalog.shardIDs, catalog.idsByStart = slices.DeleteFunc(catalog.shardIDs, isRemoved), slices.DeleteFunc(catalog.idsByStart, isRemoved)
+		catalog.addReplicaCounts(catalog.GetShard(id), -1)
 		catalog.records.Remove(GetShardKey(id))
 	}
 	return ids

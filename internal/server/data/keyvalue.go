@@ -2,7 +2,6 @@ package data
 
 import (
 	"context"
-	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
@@ -107,32 +106,16 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 			return nil, failure
 		}
 	}
-	server, span := service.server, request.Span.GetKeySpan()
+	server := service.server
 	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.GetIdentity()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
-			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate(), Routes: server.Node.Routes.List(span)}
+			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate()}
 		for _, plan := range server.Node.Directory.GetRecoveries() {
 			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
 			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)
 		}
-		if server.Authorizer != nil {
-			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.
-			response.Routes = slices.DeleteFunc(server.Node.Access.ClipRoutes(guard.GetCaller(ctx).Name, response.Routes),
-				func(route *pb.Route) bool { return !route.Shard.GetKeySpan().Overlaps(span) })
-		}
-		isListed := map[uint32]bool{response.NodeId: true}
-		response.Nodes = []*pb.NodeAddress{{NodeId: response.NodeId, Address: server.AdvertiseAddress}}
-		for _, route := range response.Routes {
-			for _, replica := range route.Shard.Replicas {
-				if nodeID := uint32(replica.GetNode()); !isListed[nodeID] {
-					isListed[nodeID] = true
-					if address := server.Node.Directory.GetAddress(replica.GetNode()); address != "" {
-						response.Nodes = append(response.Nodes, &pb.NodeAddress{NodeId: nodeID, Address: address})
-					}
-				}
-			}
-		}
+		server.addRoutes(response, request, guard.GetCaller(ctx).Name)
 		done(response, nil)
 	})
 }

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// HintPosition is a position in the feed of leader hints. It means the same on every node.
+type HintPosition struct{ ServiceID, Sequence uint64 }
+
+// IsBefore orders positions. A later service has a higher ID.
+func (position HintPosition) IsBefore(other HintPosition) bool {
+	return cmp.Or(cmp.Compare(position.ServiceID, other.ServiceID), cmp.Compare(position.Sequence, other.Sequence)) < 0
+}
+
+// LeaderLog indexes the hints of a node's feed by position. Each service announces every leader anew, and the log
+// skips those repetitions. The zero value is an empty log.
+type LeaderLog struct {
+	// hints has each hint at its service's offset plus an upper bound of its sequence.
+	hints                  ChangeLog[identity.ShardID, *directorypb.LeaderHint]
+	position               HintPosition
+	previousServiceID      uint64
+	offset, previousOffset uint64
+}
+
+// AddFeed logs those of feed.Hints that have a new term.
+func (log *LeaderLog) AddFeed(feed *directorypb.Feed) {
+	if feed.ServiceId != log.position.ServiceID {
+		log.previousServiceID, log.previousOffset, log.offset = log.position.ServiceID, log.offset, log.hints.GetLastSequence()
+	}
+	log.position = HintPosition{feed.ServiceId, feed.HintSequence}
+	for index, hint := range feed.Hints {
+		shardID, laterCount := identity.ShardID(hint.ShardId), uint64(len(feed.Hints)-1-index)
+		if hint.Term > log.hints.Get(shardID).GetTerm() {
+			log.hints.Put(shardID, max(log.offset+feed.HintSequence-laterCount, log.hints.GetLastSequence()), hint)
+		}
+	}
+}
+
+// RemoveShard drops the hint of a merged shard.
+func (log *LeaderLog) RemoveShard(shardID identity.ShardID) { log.hints.Remove(shardID) }
+
+// GetPosition returns the position of the last feed.
+func (log *LeaderLog) GetPosition() HintPosition { return log.position }
+
+// ListAfter yields the hints that were logged after position, and possibly some earlier ones.
+// For a position before the previous service it yields all.
+func (log *LeaderLog) ListAfter(position HintPosition) iter.Seq[*directorypb.LeaderHint] {
+	var sequence uint64
+	switch {
+	case !position.IsBefore(log.position):
+		sequence = log.hints.GetLastSequence()
+	case position.ServiceID == log.position.ServiceID:
+		sequence = log.offset + position.Sequence
+	case position.ServiceID > log.previousServiceID: // The node has skipped that service.
+		sequence = log.offset
+	case position.ServiceID == log.previousServiceID:
+		sequence = min(log.previousOffset+position.Sequence, log.offset)
+	}
+	return log.hints.ListFrom(sequence + 1)
+}
