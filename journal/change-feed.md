@@ -25,6 +25,28 @@ each node, so the service now keeps them encoded. The nodes also save routes a q
 result was checked in virtual time only: 30 s, one leader, 10.9 million records sent. That shows the
 pacing and the logic, and nothing about CPU time.
 
+## Clients follow the feed
+
+The Go client fetched every route each minute, and every 3 s in faults. Now `GetRoutes` returns a cursor: the node's record sequence,
+service ID and hint sequence. These mean the same on every node, so the client still asks a random one. Another cluster ID, other
+visible spans or over 10,000 changes give the whole table. Addresses are sent, all together, only if their digest has changed.
+
+`BenchmarkRouteChanges`, 100,000 routes, medians of three on a busy machine. The client already has the merged routes, and the
+addresses, which still cost one pass over the nodes on each side, are left out.
+
+| Changes | Bytes | Listing on the node | Merging in the client |
+|---|---|---|---|
+| 100 | 8,490 | 0.05 ms | 0.03 ms |
+| 1,000 | 84,365 | 0.7 ms | 0.4 ms |
+| All, as each refresh was | 8,419,992 | 3.5 ms | 44 ms |
+
+Not built: a log private to each node ties the client to one node, which may be cut off. A digest of the table matches another node's
+only while nothing changes. Times as cursors lose the changes that a node learns late. Without the limit of 10,000, looking up 100,000
+changes took 310 ms. The first digest of a user's spans covered only their hull, and would have missed a grant in the middle.
+
+Descriptors are never missed. What only the answering node knows arrives after the next report. A leader hint can be missed when the
+service changes; the old leader's refusal or a probe then corrects it.
+
 ## Idle cost
 
 An idle node with 375 replicas used 5% of a core, nearly all in wake-ups for heartbeats. A new poller

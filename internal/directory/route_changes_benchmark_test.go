@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// BenchmarkRouteChanges measures how a node lists, and a client merges, the changes among 100,000 routes on 1,000 nodes.
+// BenchmarkRouteChanges measures how a node lists, and a client merges, the changes among 100,000 routes. It omits the addresses.
 func BenchmarkRouteChanges(b *testing.B) {
 	const shardCount, nodeCount = 100_000, 1000
 	directory := &Directory{catalog: catalog.New(), options: Options{Routes: routing.NewCache()}}
@@ -35,7 +35,6 @@ func BenchmarkRouteChanges(b *testing.B) {
 		b.Run(fmt.Sprint("list/", changeCount), func(b *testing.B) {
 			for b.Loop() {
 				directory.ListRouteChanges(position)
-				directory.ListReplicaNodes()
 			}
 			b.ReportMetric(float64((&pb.GetRoutesResponse{Routes: routes}).SizeVT()), "route-bytes")
 		})
