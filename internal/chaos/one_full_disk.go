@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
-	"github.com/wilvane/tidemark/internal/identity"
 )
 
 func init() {
@@ -30,7 +29,7 @@ func runOneFullDisk(harness *Harness) {
 		harness.GetFaults(full).CapacityBytes.Store(measureDirectory(full.DataDirectory) * 20 / 19)
 		routes, err := harness.Client.GetRoutes(harness.Context)
 		for _, route := range routes.GetRoutes() {
-			if route.Shard.FindReplica(identity.NodeID(full.ID)) != nil {
+			if route.Shard.FindReplica(full.ID) != nil {
 				err = errors.Join(err, fmt.Errorf("it has shard %d", route.Shard.Id))
 			}
 		}

@@ -2,6 +2,7 @@ package compatibility_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,8 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-const replayedSeedCount = 24
+// Seeds beyond replayedSeedCount run until each of replayedCommands has occurred.
+const replayedSeedCount, maxReplayedSeedCount = 24, 300
 
 // replayedCommands must each occur in the logs of some seed.
 var replayedCommands = []protoreflect.Name{
@@ -34,7 +36,8 @@ func TestReleasesAgreeAtThePreviousClusterVersion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var allDigests strings.Builder
-			for seed := range replayedSeedCount {
+			fields, missing := new(shardpb.Command).ProtoReflect().Descriptor().Fields(), slices.Clone(replayedCommands)
+			for seed := 0; seed < replayedSeedCount || len(missing) > 0 && seed < maxReplayedSeedCount; seed++ {
 				logs := runCommand(t, "", writer, "record", clusterVersion, fmt.Sprint(seed))
 				expected := strings.Split(runCommand(t, logs, previous, "digest"), "\n")
 				actual := strings.Split(runCommand(t, logs, current, "digest"), "\n")
@@ -43,11 +46,11 @@ func TestReleasesAgreeAtThePreviousClusterVersion(t *testing.T) {
 					require.Equal(t, expected[index], actual[index], "seed %d", seed)
 					allDigests.WriteString(expected[index])
 				}
+				missing = slices.DeleteFunc(missing, func(name protoreflect.Name) bool {
+					return strings.Contains(allDigests.String(), fmt.Sprintf(" command %d ", fields.ByName(name).Number()))
+				})
 			}
-			fields := new(shardpb.Command).ProtoReflect().Descriptor().Fields()
-			for _, name := range replayedCommands {
-				assert.Positive(t, strings.Count(allDigests.String(), fmt.Sprintf(" command %d ", fields.ByName(name).Number())), name)
-			}
+			assert.Empty(t, missing)
 			t.Logf("compared %d entries", strings.Count(allDigests.String(), " entry "))
 		})
 	}
