@@ -60,8 +60,10 @@ func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) 
 		return failure
 	}
 	require.Nil(t, sendPurge("beta", 17, 0))
-	for range neighborPurgeCount {
-		_ = sendPurge("acme", 16, boundBytes)
+	for index := range neighborPurgeCount {
+		const minAcceptedCount = 20
+		failure := sendPurge("acme", 16, boundBytes)
+		require.True(t, failure == nil || index >= minAcceptedCount && failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED, failure)
 	}
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, sendPurge("acme", 16, boundBytes).GetCode())
 	require.Nil(t, sendPurge("beta", 17, 0))
