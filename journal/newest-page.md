@@ -20,6 +20,9 @@ Without a clock, either the reader hears from the unread shards, or their writer
 The poll proposes the current time. Each leader reports its applied and its logged timestamp, and has no write between the second and the floor. So the scan reads
 an idle shard at that shard's own timestamp, and reports the highest. The scans of one span that arrive in one cycle share a poll.
 
+A poll syncs a floor record every 200 ms, even on idle shards. On full disks that spent the [log budget](bugs/full-leader-cannot-restart.md), and the scans then failed.
+A node with a budget therefore refuses the polls of scans, and syncs no floor that it has merely heard of.
+
 ## Result
 
 `BenchmarkSplitChannel` on a 32-core virtual machine with a busy host, in three alternating runs. Cells are µs of server CPU for each put and read.

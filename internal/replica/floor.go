@@ -55,7 +55,7 @@ func (host *Host) RaiseFloor(timestamp hlc.Timestamp) {
 	reserved := max(timestamp.Add(minReservationLead), now.Add(reservationLead))
 	floor.reserved = reserved
 	floor.group.ReplaceState(raftlog.HardState{Term: uint64(reserved)})
-	if host.hasLogBudget(0) { // Otherwise the record waits for a sync that something needs.
+	if !host.isLogLimited() { // Otherwise the record waits for a sync that something needs.
 		host.Log.Sync(func() { floor.durable = max(floor.durable, reserved) })
 	}
 }
@@ -63,6 +63,11 @@ func (host *Host) RaiseFloor(timestamp hlc.Timestamp) {
 // CanSyncFloor reports whether SyncFloor of timestamp stays within the log budget.
 func (host *Host) CanSyncFloor(timestamp hlc.Timestamp) bool {
 	return timestamp <= host.floor.durable || host.hasLogBudget(0)
+}
+
+// SpendsLogBudget reports whether SyncFloor of timestamp would be charged to the log budget.
+func (host *Host) SpendsLogBudget(timestamp hlc.Timestamp) bool {
+	return timestamp > host.floor.durable && host.isLogLimited()
 }
 
 // IsFloorDurable reports whether the floor is at or above timestamp after a restart.
@@ -74,7 +79,11 @@ func (host *Host) IsFloorDurable(timestamp hlc.Timestamp) bool {
 func (host *Host) SyncFloor(timestamp hlc.Timestamp, done func()) {
 	if host.RaiseFloor(timestamp); timestamp <= host.floor.durable {
 		done()
-	} else {
-		host.Log.Sync(done)
+		return
 	}
+	reserved := host.floor.reserved
+	host.Log.Sync(func() {
+		host.floor.durable = max(host.floor.durable, reserved)
+		done()
+	})
 }
