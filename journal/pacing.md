@@ -54,7 +54,24 @@ took preemptions and the runtime's monitor thread from 2.9 to 1.5% in an earlier
 | `bursts` | After, on the two machines | 25,200; 23,600 | 30 / 18; 31 / 22 |
 
 `bursts` misses its limits only in the burst's own second, with a confirmation p99 of 8 to 16 ms. Its 200 clients need a system call for most requests, so a tick is long.
-`GOMAXPROCS` and the heap also grow only after 100 ms. Those causes were not separated.
+Two remedies stayed within the spread of three runs, 26-36 / 17-26. Four processors, a dedicated reader and a larger prefaulted heap before the burst
+gave 25-33 / 17-24. Ticks of 1 ms gave 23-45 / 15-32, for 9% more CPU.
+
+## Result
+
+Three alternating runs with one generator, on a third machine with a busy host. "After" includes [two prompt peers](two-prompt-peers.md) and the commit in two rounds.
+
+| Point | `0e3393e`: CPU; p99 | After |
+|---|---|---|
+| `peak`, first 8 s | 40,700-46,300; 28-56 / 31-39 | 39,300-40,400; 19-23 / 11.4-13.6 |
+| `fleet-rate` | 9,700-10,600; 21-39 / 11-24 | 11,400-12,500; 21-24 / 12-15 |
+| `fleet-peak` | Not run | 19,400-19,900; 28-31 / 17-18 |
+| `bursts`, one second in four | 25,500-26,400; 53-65 / 39-54 | 23,500-25,600; 26-36 / 17-26 |
+| `light` | 9,600-11,100; 13-15 / 3.7-4.7 | 7,400; 6.8 / 2.5, and twice 8,400-9,200; 12.5 / 4.7 |
+
+The runs of `light` began 4 s after the splits. In local repeats, a node then still led up to five of the ten shards, and so used 2 ms ticks. After the point's
+default of 10 s all used 0.5 ms. A node that stays above 3,000 requests per second has the longer latency even if its peers are idle.
+At `fleet-peak` the loop is 60% busy and a confirmation takes 4 ms, so one loop bounds the latency there.
 
 ## Rejected
 
