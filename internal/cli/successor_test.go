@@ -64,8 +64,8 @@ func TestCommandEndsWhenARecoveryReplacesItsCluster(t *testing.T) {
 	}
 }
 
+// A command ignores an endpoint that answers a second after the first, so this test and the next do not run beside the clusters of others.
 func TestCommandBeginsOnTheLatestSuccessor(t *testing.T) {
-	t.Parallel()
 	members := []*fakeMember{{ancestry: []uint64{7, 8}}, {ancestry: []uint64{7, 8, 9}}, {ancestry: []uint64{7}}}
 	startFakeMembers(t, members...).requireExit(exitSuccess, "hold", "list")
 	require.Zero(t, members[0].callCount.Load()+members[2].callCount.Load())
@@ -73,7 +73,6 @@ func TestCommandBeginsOnTheLatestSuccessor(t *testing.T) {
 }
 
 func TestCommandRefusesTwoSuccessors(t *testing.T) {
-	t.Parallel()
 	members := []*fakeMember{{ancestry: []uint64{7, 8}}, {ancestry: []uint64{7, 9}}}
 	runner := startFakeMembers(t, members...)
 	for _, arguments := range []string{"hold list", "put key value"} {
