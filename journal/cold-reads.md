@@ -92,6 +92,9 @@ One node with 3 GB of tables, 320 MiB of memory and 50% older pages, on a busy m
 | Before | 9.0 | 6.8 | 40 | 7,040 |
 | With gaps, and without needless [visibility regions](visibility-index.md) | 5.8 | 3.9 | 23 | 8,550 |
 
+**The target of 85% is not shown.** One node with 3.6 GB of tables, 384 MiB, and a fleet node's rows and reads (`--nodes 1 -- --rate 19600 --reads-per-write 0.2`) reached
+29,700 rows/s per core in `aged` and 41,400 in `young`, which is 72%, in one pair of runs. Both lack the cost of replication. Five nodes were not measured.
+
 A third of the remaining blocks are index blocks. A channel needs a whole block in a table to get a gap, so the small tables are still opened.
 
 Blocks that follow the channels made the golden-ratio choice of size estimates alias, with an error of 61%. That choice is now pseudo-random.

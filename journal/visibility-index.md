@@ -43,6 +43,8 @@ Real processes, five nodes on a busy machine, one run each. Ratios are to the sa
 | The first, after a restart | 99 | 3.7 |
 | At random timestamps, median | 6.5 | 2.1 |
 
+Five later runs, with the limit on bursts, had at most 2.7 just after the deletes, 8.6 after a promotion and 2.5 after a restart.
+
 In the engine alone, where the plain scan takes 3 to 9 µs, the worst first scan fell from 134 ms to 0.3 ms, and the worst ratio at random timestamps from 3,000 to 30.
 
 **Cost:** a repeated scan of isolated rows is slower than from a summary, which had copies of them: up to 19 times the plain scan instead of 4.1,
