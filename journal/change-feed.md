@@ -47,6 +47,14 @@ changes took 310 ms. The first digest of a user's spans covered only their hull,
 Descriptors are never missed. What only the answering node knows arrives after the next report. A leader hint can be missed when the
 service changes; the old leader's refusal or a probe then corrects it.
 
+## Hints after a change of the service
+
+A new service sent every hint to every node. Now a leader reports where the last service announced its hint, each node reports how far
+it had read that service, and the new one skips what the node has. With 1,000 nodes and 100,000 shards in
+`TestNewServiceSkipsTheHintsThatNodesHave`, a node gets 100 hints instead of 100,000, and all feeds take 3.2 s of the budget instead
+of 92 s. The budget charges a skipped hint 1/32 of a sent one, which is an estimate. A restarted node still gets all, and so may a node
+that missed a whole service. Sending hints only to a shard's peers was not built: any node forwards requests and gives clients routes.
+
 ## Idle cost
 
 An idle node with 375 replicas used 5% of a core, nearly all in wake-ups for heartbeats. A new poller

@@ -70,6 +70,7 @@ type Options struct {
 // Stats counts the work of a node's agent, and of the service while the node runs it.
 type Stats struct {
 	ReportCount, FailedReportCount, ReceivedRecordCount uint64
+	ReceivedHintCount                                   uint64
 	SplitCount, TransferCount                           uint64
 	ServedReportCount, SentRecordCount, WriteCount      uint64
 	StartedMoveCount                                    uint64
@@ -85,7 +86,7 @@ type Directory struct {
 	// catalog has every record up to sequence, and possibly founding records, whose sequence is zero.
 	catalog  *catalog.Catalog
 	sequence uint64
-	// hints holds the leaders that the current service has announced.
+	// hints holds the last hint of each shard from the feed, with where it was announced.
 	hints map[identity.ShardID]*directorypb.LeaderHint
 	// leaderLog holds the changes of leaders, across services.
 	leaderLog catalog.LeaderLog

@@ -28,8 +28,9 @@ const (
 // reporter exchanges one Report for one Feed at a time.
 type reporter struct {
 	*Directory
-	serviceID, hintSequence uint64
-	erasure                 erasure.Tracker
+	serviceID, hintSequence                 uint64
+	previousServiceID, previousHintSequence uint64
+	erasure                                 erasure.Tracker
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -181,6 +182,7 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 	report := &directorypb.Report{
 		Summary: reporter.makeNodeSummary(totals), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
+		PreviousServiceId: reporter.previousServiceID, PreviousHintSequence: reporter.previousHintSequence,
 		Erasure:    reporter.erasure.GetReport(),
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
@@ -207,8 +209,12 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 				reporter.isRequested = true
 			}
 		}
-		if replica.IsLeader && reporter.hints[shardID].GetTerm() < replica.Term {
+		switch known := reporter.hints[shardID]; {
+		case !replica.IsLeader:
+		case known.GetTerm() < replica.Term:
 			report.Hints = append(report.Hints, &directorypb.LeaderHint{ShardId: uint64(shardID), NodeId: uint32(options.NodeID), Term: replica.Term})
+		case known.GetAnnouncedServiceId() != reporter.serviceID:
+			report.Hints = append(report.Hints, known)
 		}
 	}
 	return report
@@ -261,8 +267,8 @@ func (directory *Directory) sumReplicas(replicas []store.ReplicaInfo) *directory
 func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	if feed.ServiceId != reporter.serviceID {
 		// A new service knows no leaders or usages.
-		reporter.serviceID, reporter.isRequested = feed.ServiceId, true
-		clear(reporter.hints)
+		reporter.previousServiceID, reporter.previousHintSequence = reporter.serviceID, reporter.hintSequence
+		reporter.serviceID, reporter.hintSequence, reporter.isRequested = feed.ServiceId, 0, true
 		reporter.meter.ForgetReports()
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
@@ -276,8 +282,12 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	}
 	reporter.hintSequence = feed.HintSequence
 	reporter.leaderLog.AddFeed(feed)
-	for _, hint := range feed.Hints {
-		reporter.hints[identity.ShardID(hint.ShardId)] = hint
+	reporter.stats.ReceivedHintCount += uint64(len(feed.Hints))
+	for index, hint := range feed.Hints {
+		reporter.hints[identity.ShardID(hint.ShardId)] = &directorypb.LeaderHint{
+			ShardId: hint.ShardId, NodeId: hint.NodeId, Term: hint.Term,
+			AnnouncedServiceId: feed.ServiceId, AnnouncedSequence: catalog.GetMaxHintSequence(feed, index),
+		}
 		reporter.publishShard(identity.ShardID(hint.ShardId))
 	}
 	lowest, current := reporter.options.Store.Watermarks.TakeWatermarks()

@@ -60,7 +60,10 @@ func TestRouteChangesFromRandomNodesReproduceTheTable(t *testing.T) {
 	require.Positive(t, followChanges())
 
 	cluster.restartNodes(cluster.getDirectoryLeader())
-	require.Less(t, followChanges(), 12, "the new service repeats every leader, but only some have changed")
+	getHintCount := func(stats directory.Stats) uint64 { return stats.ReceivedHintCount }
+	hintCount := cluster.sumStats(getHintCount)
+	require.Less(t, followChanges(), 12, "only some leaders have changed")
+	require.Less(t, cluster.sumStats(getHintCount)-hintCount, uint64(12*len(cluster.nodes)), "every node has got every hint again")
 
 	cluster.restartNodes(cluster.nodes...)
 	require.GreaterOrEqual(t, followChanges(), 12)

@@ -16,7 +16,7 @@ func (position HintPosition) IsBefore(other HintPosition) bool {
 	return cmp.Or(cmp.Compare(position.ServiceID, other.ServiceID), cmp.Compare(position.Sequence, other.Sequence)) < 0
 }
 
-// LeaderLog indexes the hints of a node's feed by position. Each service announces every leader anew, and the log
+// LeaderLog indexes the hints of a node's feed by position. A new service repeats some hints, and the log
 // skips those repetitions. The zero value is an empty log.
 type LeaderLog struct {
 	// hints has each hint at its service's offset plus an upper bound of its sequence.
@@ -26,6 +26,11 @@ type LeaderLog struct {
 	offset, previousOffset uint64
 }
 
+// GetMaxHintSequence returns an upper bound of the sequence of feed.Hints[index].
+func GetMaxHintSequence(feed *directorypb.Feed, index int) uint64 {
+	return feed.HintSequence - uint64(len(feed.Hints)-1-index)
+}
+
 // AddFeed logs those of feed.Hints that have a new term.
 func (log *LeaderLog) AddFeed(feed *directorypb.Feed) {
 	if feed.ServiceId != log.position.ServiceID {
@@ -33,9 +38,9 @@ func (log *LeaderLog) AddFeed(feed *directorypb.Feed) {
 	}
 	log.position = HintPosition{feed.ServiceId, feed.HintSequence}
 	for index, hint := range feed.Hints {
-		shardID, laterCount := identity.ShardID(hint.ShardId), uint64(len(feed.Hints)-1-index)
+		shardID := identity.ShardID(hint.ShardId)
 		if hint.Term > log.hints.Get(shardID).GetTerm() {
-			log.hints.Put(shardID, max(log.offset+feed.HintSequence-laterCount, log.hints.GetLastSequence()), hint)
+			log.hints.Put(shardID, max(log.offset+GetMaxHintSequence(feed, index), log.hints.GetLastSequence()), hint)
 		}
 	}
 }

@@ -1656,12 +1656,15 @@ func (x *ShardUsage) GetIsManuallySplit() bool {
 }
 
 type LeaderHint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	NodeId  uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Unless zero, that service has announced this hint at or before that sequence.
+	AnnouncedServiceId uint64 `protobuf:"fixed64,4,opt,name=announced_service_id,json=announcedServiceId,proto3" json:"announced_service_id,omitempty"`
+	AnnouncedSequence  uint64 `protobuf:"varint,5,opt,name=announced_sequence,json=announcedSequence,proto3" json:"announced_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LeaderHint) Reset() {
@@ -1711,6 +1714,20 @@ func (x *LeaderHint) GetNodeId() uint32 {
 func (x *LeaderHint) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetAnnouncedServiceId() uint64 {
+	if x != nil {
+		return x.AnnouncedServiceId
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetAnnouncedSequence() uint64 {
+	if x != nil {
+		return x.AnnouncedSequence
 	}
 	return 0
 }
@@ -1803,12 +1820,15 @@ type Report struct {
 	Descriptors []*tidemarkpb.ShardDescriptor `protobuf:"bytes,8,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	Hints       []*LeaderHint                 `protobuf:"bytes,9,rep,name=hints,proto3" json:"hints,omitempty"`
 	// The usages that changed since the previous report.
-	Usages        []*ShardUsage   `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
-	Erasure       *ErasureReport  `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	Watermarks    *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Retention     *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usages     []*ShardUsage   `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
+	Erasure    *ErasureReport  `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	Watermarks *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Retention  *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The service before service_id, and the node's last hint_sequence of it.
+	PreviousServiceId    uint64 `protobuf:"fixed64,15,opt,name=previous_service_id,json=previousServiceId,proto3" json:"previous_service_id,omitempty"`
+	PreviousHintSequence uint64 `protobuf:"varint,16,opt,name=previous_hint_sequence,json=previousHintSequence,proto3" json:"previous_hint_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1930,6 +1950,20 @@ func (x *Report) GetRetention() *RetentionFlags {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *Report) GetPreviousServiceId() uint64 {
+	if x != nil {
+		return x.PreviousServiceId
+	}
+	return 0
+}
+
+func (x *Report) GetPreviousHintSequence() uint64 {
+	if x != nil {
+		return x.PreviousHintSequence
+	}
+	return 0
 }
 
 // ErasureEvidence is what the service knows of the nodes' files.
@@ -3330,18 +3364,20 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12\x1d\n" +
 	"\n" +
 	"is_merging\x18< \x01(\bR\tisMerging\x12*\n" +
-	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\"T\n" +
+	"\x11is_manually_split\x18= \x01(\bR\x0fisManuallySplit\"\xb5\x01\n" +
 	"\n" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa6\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x120\n" +
+	"\x14announced_service_id\x18\x04 \x01(\x06R\x12announcedServiceId\x12-\n" +
+	"\x12announced_sequence\x18\x05 \x01(\x04R\x11announcedSequence\"\xa6\x01\n" +
 	"\rErasureReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12%\n" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\x90\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xf6\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3360,7 +3396,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
-	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretentionJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
+	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12.\n" +
+	"\x13previous_service_id\x18\x0f \x01(\x06R\x11previousServiceId\x124\n" +
+	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequenceJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +

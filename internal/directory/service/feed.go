@@ -11,10 +11,11 @@ import (
 // leader's loop until its followers replace it, and the next leader starts with more to send. So
 // feeds have a budget. It permits 3,500 empty feeds, or about 40 MB of records, per second.
 const (
-	hintCost           = 1
-	recordBytesPerCost = 32
-	feedCost           = 400
-	costPerSecond      = 1_400_000
+	hintCost            = 1
+	skippedHintsPerCost = 32
+	recordBytesPerCost  = 32
+	feedCost            = 400
+	costPerSecond       = 1_400_000
 	// maxFeedBurst is the cost that may be spent at once.
 	maxFeedBurst = costPerSecond / 100
 	// maxFeedCredit is how long unused budget remains. Without it, a loop whose timers run late
@@ -106,14 +107,36 @@ func (service *Service) makeFeed(report *directorypb.Report, pageCost int) (feed
 	if report.ServiceId == service.id {
 		feed.HintSequence = report.HintSequence
 	}
+	var last *directorypb.LeaderHint
+	var skippedCount int
 	for hint := range service.hints.ListFrom(feed.HintSequence + 1) {
-		if feed.HasMore = cost >= pageCost; feed.HasMore {
+		if feed.HasMore = cost+skippedCount/skippedHintsPerCost >= pageCost; feed.HasMore {
 			break
 		}
-		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.GetSequence(identity.ShardID(hint.ShardId))
-		cost += hintCost
+		last = hint
+		if needsHint(report, hint) {
+			feed.Hints = append(feed.Hints, hint)
+			cost += hintCost
+		} else {
+			skippedCount++
+		}
 	}
-	return feed, cost
+	if last != nil {
+		feed.HintSequence = service.hints.GetSequence(identity.ShardID(last.ShardId))
+	}
+	return feed, cost + skippedCount/skippedHintsPerCost
+}
+
+// needsHint is false if the report's node has hint from an earlier service. A leader gets its own hints as acknowledgements.
+func needsHint(report *directorypb.Report, hint *directorypb.LeaderHint) bool {
+	switch {
+	case hint.AnnouncedServiceId == 0 || hint.NodeId == report.Summary.NodeId:
+		return true
+	case hint.AnnouncedServiceId == report.ServiceId: // The node's first report to this service.
+		return hint.AnnouncedSequence > report.HintSequence
+	default:
+		return hint.AnnouncedServiceId != report.PreviousServiceId || hint.AnnouncedSequence > report.PreviousHintSequence
+	}
 }
 
 // countLaggingNodes returns the number of reachable nodes that were not yet sent the record with sequence.

@@ -68,7 +68,36 @@ func makeFleetReport(node identity.NodeID) *directorypb.Report {
 	return &directorypb.Report{Summary: &directorypb.NodeSummary{NodeId: uint32(node)}, RecordSequence: fleetNodeCount + fleetShardCount}
 }
 
-// A new service sends every node every leader. On a saturated machine its timers run late.
+func TestNewServiceSkipsTheHintsThatNodesHave(t *testing.T) {
+	world := simenv.NewWorld(1)
+	service := newFleetService(world.StartProcess())
+	service.id = 2
+	for hint := range service.hints.ListFrom(0) {
+		hint.AnnouncedServiceId, hint.AnnouncedSequence = 1, hint.ShardId
+	}
+	fetchHints := func(serviceID, hintSequence uint64) (hintCount, totalCost int) {
+		report := makeFleetReport(1)
+		report.ServiceId, report.HintSequence = serviceID, hintSequence
+		for hasMore := true; hasMore; {
+			feed, cost := service.makeFeed(report, costPerSecond/fleetNodeCount)
+			hintCount, totalCost, hasMore = hintCount+len(feed.Hints), totalCost+feedCost+cost, feed.HasMore
+			report.PreviousServiceId, report.PreviousHintSequence = serviceID, hintSequence
+			report.ServiceId, report.HintSequence = feed.ServiceId, feed.HintSequence
+		}
+		t.Logf("%d hints for each node take %v of the budget", hintCount, getCostDuration(totalCost*fleetNodeCount))
+		return hintCount, totalCost
+	}
+	const ownCount = fleetShardCount / fleetNodeCount
+	hintCount, fullCost := fetchHints(0, 0)
+	require.Equal(t, fleetShardCount, hintCount, "a restarted node needs all")
+	hintCount, _ = fetchHints(1, fleetShardCount-7)
+	require.Equal(t, ownCount+7, hintCount)
+	hintCount, cost := fetchHints(1, fleetShardCount)
+	require.Equal(t, ownCount, hintCount)
+	require.Less(t, cost, fullCost/10)
+}
+
+// After a restart of all nodes, the service sends every node every leader. On a saturated machine its timers run late.
 func TestFeedsKeepTheirRateOnALateLoop(t *testing.T) {
 	world := simenv.NewWorld(1)
 	process := world.StartProcess()
