@@ -78,10 +78,10 @@ the live heap past the limit, and garbage collection takes half of the CPU time.
 
 ## Blocks that end at gaps
 
-A review found that `aged` had 24 times a fleet node's channels, and no older pages. It now has 2,500 tenants, the fleet's rate and 25% older pages, and `young` is its reference.
+`aged` had 24 times a fleet node's channels, and no older pages. It now has 2,500 tenants, the fleet's rate and 25% older pages, and `young` is its reference.
 With older pages, loading blocks took half of a node's CPU time, mostly to open tables that contribute no row.
 
-The review suggested each block's first key, and a prefix filter. Neither skips a table: every table has the channel, and the block in which its messages end also holds the next keys.
+The first guesses were each block's first key, and a prefix filter. Neither skips a table: every table has the channel, and the block in which its messages end also holds the next keys.
 So a block now ends where a key lacks two bytes of the previous block's common prefix, and the index has the exact keys on both sides. A scan omits a table
 whose messages lie beyond its span, and reads the others only when it reaches their first key. Tables that interleave are still read together.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An erasure rewrote every table that held one deleted row. A review measured 2.9 of 2.9 GB for 1% of the rows, and calculated 400 GB per node and day at
+An erasure rewrote every table that held one deleted row. Erasing 1% of the rows rewrote 2.9 of 2.9 GB, which extrapolates to 400 GB per node and day at
 the user's size, in bursts of 107 MB/s. The target is 10% of the bytes.
 
 ## Options

@@ -10,7 +10,7 @@ and a block that mixed hidden versions with later ones was examined again at eac
 
 | Design | Result |
 |---|---|
-| Rewrite the range as a multiversion B-tree with copies of the rows | A review's prototype: 1.4 times for a first scan and 2.7 at random timestamps in the engine, for 1.03 to 2.8 times the space. The bound holds only after a rewrite of 0.05 to 0.3 s per 100,000 versions, which each delete outdates, so purges would have to wait for it. It does not cover the write buffer. |
+| Rewrite the range as a multiversion B-tree with copies of the rows | A prototype: 1.4 times for a first scan and 2.7 at random timestamps in the engine, for 1.03 to 2.8 times the space. The bound holds only after a rewrite of 0.05 to 0.3 s per 100,000 versions, which each delete outdates, so purges would have to wait for it. It does not cover the write buffer. |
 | Store the deletion vectors, and add the visible intervals of each subtree | Not built. Positions change with each insertion, flush and compaction, and one source cannot see the point deletes of another, so the summaries would stay. |
 | **An index of keys and timestamps, independent of the sources** | Chosen. It needs no format change and no write, and replaces all three caches. |
 
