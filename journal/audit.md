@@ -221,3 +221,25 @@ Three defects were injected together, to see the new checks fail. No other promi
 | The simulation does not search the log for values that a late retry may have logged | Weaker than the promise. [Since removed](late-copies-and-erasure.md). |
 | `overlap` takes 2,000 samples instead of 5,000 | The limit is unchanged. |
 | The short forms of `promotion` and the disk scenarios only report their backlog, and keep 4 calls in flight; `status` is polled for its explanation | The full forms are as strict. The short forms, which `go test` runs, are weaker: `promotion` can pass without a backlog. |
+
+## How each promise is checked
+
+| [Promise](../docs/audit.md#promises) | Check |
+|---|---|
+| `rule` | Each read equals the model in keys, values and timestamps. Purges use a put's timestamp, or one less, as cutoff, and are read at the cutoff, just before the commit and at it. Writes vary their home shard. One in 20 is abandoned; a marker row in it tells whether it applied. |
+| `replicas` | Earlier reads are repeated on each replica until the history ends. Four scans of each tenant recur, and some must come from the page cache. At the end, every voter is read whole, and `verify` passes. |
+| `freshness` | Its timestamp is at least that of each write acknowledged, or read, before it began |
+| `write-order` | Each commit timestamp exceeds those acknowledged earlier on its keys |
+| `cutoff` | Against the record, for cutoffs from `GetTimestamp` and for those that the server fixes after a seal |
+| `cutoff-time` | The result of `GetTimestamp` is below the commit timestamp of every write that was sent after that limit. The answer to a second request in its batch bounds the arrival. |
+| `seals` | Spans are purged with a seal while writers put their keys. They are then unsealed and written again. |
+| `scan-options` | Recorded scans are repeated at their timestamps with these options |
+| `retries` | One write in 20 is also sent concurrently, and again up to 15 s later. An expired ID and a reused sequence are refused. |
+| `preconditions` | A success matches the model there. A failure reports another version, which was not outdated. |
+| `names` | Repeated with a new request ID, and with a later cutoff or `requires_claim` |
+| `receipts` | `ListPurges` has each acknowledged purge, with its cutoff and commit timestamp |
+| `erasure` | The data directories are searched: they hold the values before, and not after. Half of the values are compressible. The deadline is checked after the faults. |
+| `import` | `put`, `export`, `delete-range`, `import` and `scan` in sequence |
+| `limits` | Eleven invalid writes; reads ever further ahead; the threshold of each `BELOW_GC_THRESHOLD` |
+| `recovery` | Within a minute, the cluster tolerates two failures again. Every retried write gets an answer, and no node exits by itself. |
+| `links` | Each of the two receives writes of 2 and of 2,000 mutations on both shards, and must acknowledge each within 5 s |

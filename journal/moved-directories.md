@@ -47,3 +47,10 @@ are dead, which is the case that the witness exists for.
 Nine bytes per log record on a node that has rebooted. A probe that arrives after its sender was verified logs a
 needless rejoin. If that sender dies before applying it, and two other nodes are dead, the shard waits as after a
 power loss.
+
+## The complete rule
+
+A witness cannot know that a copy of its disk has run on another machine. So the entry that admits an Unproven replica, and the first
+entry after a recovery election, record a **rejoin** in the shard's log. A replica does not count as Intact while a peer holds a rejoin
+of it that its own disk did not complete, and every quorum includes such a peer. A rejoin names the incarnation that asked for it. An Admitted or
+Current replica becomes Unproven when an append, a snapshot, a heartbeat, a vote request or a read's confirmation shows it a later one.

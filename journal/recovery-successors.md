@@ -57,3 +57,21 @@ In one run on a busy machine, the command took 1.1 s for 19 of 20 nearly empty n
 
 Every shard stops for a recovery of one. Missing nodes must be emptied. A shard that has lost its majority blocks the recovery of all others, which earlier
 releases allowed. The plan could replace such voters with one more entry; that was not built. Nodes keep every plan, with one record for each shard.
+
+## The protocol
+
+1. Each node that answers stores a random freeze token, restarts without running its replicas, and reports their logs.
+2. A pure function makes the **plan**. For each shard it selects the newest log that has every entry which a voter knows to be committed, and
+   counts all of that log as committed. Each key goes to the shard with the highest committed generation. A parent whose log has lost
+   a split gets one more entry, which gives up the keys of its surviving children.
+3. The command delivers the plan in the order of node IDs, and stops at the first refusal, so one of two concurrent plans gets all its members.
+   A node accepts only a plan that names its token. A later run takes the plan from any node that has it.
+4. Each **member** discards the replicas that the plan does not keep, its recorded losses and its copy of the directory, and restarts.
+   The directory's first leader stores the plan's descriptors, and declares all other nodes destroyed.
+
+Every replica then starts Unproven, and two permanent rules decide the recovery elections. They do not wait for a voter that is no member, because it has
+acknowledged nothing in the successor. And a log that ends before the selected one is no candidate.
+
+Each node keeps all plans, and a new node gets them when it joins. The successor's commits are above every inherited timestamp. An earlier purge is
+`given_up` unless the selected log of each of its shards is known to have it. Each shard also records the purges that its loads have exempted, and the plan
+lists them, so they stay `undone` if the directory loses their marks.

@@ -34,3 +34,10 @@ The audit had one write wait over 5 s. Four nodes had been paused shortly before
 the cut link still counted each other as live. Each of up to three attempts then ran into its own timeout. A call now takes a relay
 once its target has been silent for the shortest timeout, 500 ms. In the simulation, a write that is sent at the moment of the cut takes
 under 3 s, and the next under 100 ms.
+
+## Leaders and bad links
+
+Three rules cover bad links. Followers replace a leader whose round trips exceed the failure timeout. A leader that reaches no quorum
+of healthy followers hands over to one that reaches more nodes. A leader that has not reached a replica for 2 s hands over to a voter that
+reaches more of the shard's replicas, and the balancer gives no shard to a voter that reaches fewer. If no voter reaches all, a follower sends the
+cut-off replica a snapshot from time to time, so that it meets the erasure deadline.

@@ -38,3 +38,10 @@ The record alone proved too weak, because catching up does not restore it: see [
 
 The warning first looked like a false alarm about learners. The checker's verdict appeared only
 when the run was cancelled, because a scenario prints violations at its end.
+
+## The complete rule
+
+A replica that was moved away is never created again: the manifest records its ID,
+and a descriptor in the node's copy of the directory proves it too, because a repaired or restored manifest lacks that record.
+A process saves a current copy before it creates its first replica. The directory's own election cannot wait for that, so its voters go by the saved copy. So does the child
+of a skipped split, which the parent's log would have created too, unless that parent was not intact and the node has recorded a loss.

@@ -64,3 +64,26 @@ which the real transport never does, but which has the same effect as a delayed 
 
 A seed took 75 ms of CPU before, 90 ms with the invariants and the first profiles, and 165 ms (10,000 seeds) with all profiles,
 named purges, roles, holds and the new cutoff. The machine was heavily loaded.
+
+## The profiles
+
+| Profile | Distribution |
+|---|---|
+| `mixed`, `dense` | A few faults of many kinds; many faults of up to four kinds |
+| `final-damage` | Two disks are emptied or rolled back at the last instant of dense faults |
+| `lost-leaders`, `late-restores` | A shard depends on a restarted voter that has missed a move; a disk from before an erasure returns after it |
+| `rollbacks`, `damage`, `rounds` | Old disks during elections; any disk damage; new damage after each recovery |
+| `repeated-recovery` | The winner of a recovery election returns to its earlier disk |
+| `elections`, `paused-leaders` | Frequent changes of leader under reads and writes, with delayed messages |
+| `merges` | Alternating merges and splits, with faults after their steps. A quarter of the other seeds merge too. |
+| `splits`, `lagging-splits` | Faults after each descriptor change; splits that only a bare majority logs |
+| `forgotten-removals` | That fault alone, with time for the move and the repair |
+| `io-errors` | Failing file operations, with small caches |
+| `clocks` | Skew of up to ±450 ms, steps, and errors of up to a day on any number of nodes |
+| `shards-ahead` | Timestamps lead all clocks by 10 s |
+| `commit-order` | Skew of ±450 ms, and a put or purge at the instant at which a cross-shard write becomes known |
+| `commits`, `expiry` | Wide cross-shard batches; shards evict the results of clients that still retry |
+| `factors` | Shards have one to four voters, and as many damaged disks as their fault model permits |
+| `large` | Entries and messages above 1 MiB |
+| `minority` | Two nodes have one lasting fault or degradation each. Meanwhile each shard, including the directory, must serve a write within 10 s, and a purge and a scan must succeed |
+| `long` | Faults of up to 60 s |

@@ -25,3 +25,11 @@ peers first. It gives up after 10 s, because all of them may have left the shard
 
 The first version compared the entry's term once, and committed it later in the cycle. A review showed that a deposed leader's delayed append
 could replace the entry in between, so that an uncommitted one was applied. The term is now compared again.
+
+## The state of a child
+
+The child of a split is Current or Intact if its parent is. It is Unproven if the node has recorded its loss or its removal, and at
+most Intact if the split already existed when the witness made the parent Current. If a snapshot makes a parent skip a split,
+the same applies to the first child that the node receives for those keys, by the parent's state before that snapshot. The log keeps that
+state, so after a restart the child is Intact if the witness matches. The log also syncs
+a child's intact flag before the manifest creates the child, so a process crash between the two does not make it Unproven.
