@@ -67,7 +67,8 @@ request for a cutoff. In the quietest of those runs, with a limit of 32 and a no
 | With a default cutoff | 48; 9.5 | 1.3; 3.8 | 53,000 to 56,000; 2,410, 0 and 2 |
 | With a name | 106; 10.2 | 7.0; 9.2 | None |
 
-Two of those exceed twice the normal p99, hence 24. A fixed limit would cap a node at a few thousand purges per second, and time out a job on
+Two of those exceed twice the normal p99, hence 24, which was not measured on processes.
+A fixed limit would cap a node at a few thousand purges per second, and time out a job on
 one shard, so it rises after 10 s of backlog. Three puts of 4 MiB per second raised others' read p99 by 1.5 to 1.9 times, before and after.
 
 ## Connections
