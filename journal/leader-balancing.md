@@ -38,3 +38,8 @@ In steady state at 250,000 rows/s, the write p99 of one second in 30 was 150 to 
 
 The later split exposed a bug: the parent's first measurement included its requests from before the split. A split of
 ascending keys then looked effective, and did not back off.
+
+## The key of a split
+
+A split by load takes a short key near the middle of the sampled requests. It avoids a key that would divide many batches, such as one
+between a channel's message and index rows. It also avoids a key that has all recent requests on one side, as with ascending keys.

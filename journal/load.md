@@ -79,3 +79,12 @@ A load with an as-of time does not use those records. Whether it stops then depe
 ## Limits
 
 A recovery can lose the directory's `undone` mark, so each shard [records its last 256 undone purges](bugs/recovered-directory-loses-names.md#a-lost-undone-mark) too.
+
+## The steps in detail
+
+1. **Filter.** A worker reads the keys at the shard's latest timestamp *S*, which is at or above the as-of time. It omits the rows that are sealed,
+   purged, deleted or superseded. Tombstones at or below the GC threshold may be gone, so receipts replace them. Those need the directory and,
+   once per history, a leader for every shard, to show that all are published. A load within the history needs neither, unless the cluster has a predecessor.
+2. **Log.** The leader logs the remaining rows, unless its GC threshold has passed *S*. The entry's erasure watermark is *S*.
+3. **Apply.** Each replica stores the rows at the entry's timestamp, with their origins. It skips a key that is sealed, or has a prepared write, or a version or
+   tombstone above *S*. The leader filters those rows again.

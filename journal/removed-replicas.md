@@ -45,3 +45,10 @@ A replica that was moved away is never created again: the manifest records its I
 and a descriptor in the node's copy of the directory proves it too, because a repaired or restored manifest lacks that record.
 A process saves a current copy before it creates its first replica. The directory's own election cannot wait for that, so its voters go by the saved copy. So does the child
 of a skipped split, which the parent's log would have created too, unless that parent was not intact and the node has recorded a loss.
+
+## Elections after a missed move
+
+A move swaps a learner for a voter through joint consensus.
+
+A replica that has missed the commit of the swap's end elects by the
+new voters alone once the outgoing voter is erased, or once a descriptor of the same history in the directory lacks it.

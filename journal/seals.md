@@ -70,3 +70,14 @@ Among a million seals with 262,144 writing tenants, it took 668 to 871 ns and 63
 Seven mutants each fail a scripted simulation: no wait for prepared puts, no check of the result, no fence, the claim's old cutoff,
 no check in `prepare`, an unclipped parent after a split, and seals left out of a snapshot. The unclipped parent survived at first,
 because the test only used replicas that had been reopened.
+
+## The cost for a put
+
+| Seals in one shard | Time for each put, on each replica |
+|---|---|
+| 0 | None |
+| 1,000 | 0.09 to 0.15 µs |
+| 1,000,000, with 1,024 tenants writing between them | 0.16 µs |
+| 1,000,000, with 262,144 tenants writing in turn | 1.5 µs |
+
+The figures are from `go test ./internal/shard/sealset -run - -bench .`, on a shared AMD EPYC virtual machine.

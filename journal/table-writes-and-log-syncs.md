@@ -93,3 +93,11 @@ block, to apply the same rule to each row. [I had dismissed this](table-format.m
 `BenchmarkMessaging` 31% of the output is copied, and compaction takes 894 instead of 940 ns per row (one pair of runs), at the
 same size on disk. That is less than the third that I had estimated: reads, writes and checksums remain, and so do the
 index rows, which are half of the rows and always interleave.
+
+## The resulting rules
+
+Compactions, background verification and snapshots bypass the block cache, and also the kernel's cache if the file system supports
+`RWF_DONTCACHE`. Before a compaction commits, it loads the output blocks that replace frequently read ones.
+
+Tables share the disk with the log, so they are written only as fast as their backlog requires, and new tables overwrite obsolete files.
+A node that is short of CPU compacts more slowly, unless it needs the space, erasure is late or requests are queuing.

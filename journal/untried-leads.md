@@ -44,7 +44,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bugs/recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bugs/erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | A panic [loses the queued log records](bugs/blocked-standard-error.md). | `cli/log_writer.go` |
-| Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
+| Eight chaos scenarios beside `many-clients` [missed a limit on time](results-of-0.2.0.md#chaos-scenarios), and have not been measured since the fixes. | `chaos/` |
 
 ## Not covered
 
