@@ -28,6 +28,24 @@ In virtual time, five one-core nodes are 70% busy with 4,000 puts/s on 30 shards
 | A node that reaches all peers need not wait for the 2 s that confirm a link | First transfer 2.3 s after a partition | 0.4 s |
 | Only runs with a feasible transfer count towards its delay | Sampling noise moved 2 of 10 leaderships in 20 s | At most one |
 
+## Results
+
+In that model, with three seeds each:
+
+| Case | Result |
+|---|---|
+| Rolling restart | Longest write 34 to 48 ms |
+| A node is killed; paused or cut off | 29 to 53 ms; 354 to 414 ms |
+| Two nodes are killed or paused | 75 to 481 ms |
+| One is paused and another cut off | 485 to **603 ms**, against a target of 600. Only the two neighbors of a failed node inherit its backlog. No test asserts this case under load. |
+| The clients lose one link | 732 to 808 ms |
+| p99 from 3 s after two nodes return | 19 to 21 ms, as before the failure |
+| Half of the CPU, or 3% loss | Under 1% of the calls from 10 to 30 s |
+
+Real processes ran only on an overloaded host, at 10,000 rows/s. A node with 3% loss led nothing after 14 s. One that was stopped for half of the time
+kept leading in its single run, in which the normal write p99 was 36 ms. Rolling restarts delayed writes by up to 180 ms in the quieter runs. One cause was the
+Go client's reconnect backoff, which a new route now ends. With that change they took 104 to 177 ms, in a run whose longest write without a fault was 72 ms.
+
 ## Wrong guesses
 
 - **Equal nodes at 70% have similar loop delays.** One fell to a share of 0.46 without a fault. A node's loop delay is now ignored while it has
