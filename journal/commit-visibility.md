@@ -1,5 +1,7 @@
 # When a cross-shard commit becomes visible
 
+The commit has since been [shortened to two log rounds](two-round-commit.md).
+
 ## Problem
 
 The commit timestamp is that of the home shard's `Decide`. A participant logged a higher timestamp only with its `Resolve`.

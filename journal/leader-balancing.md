@@ -1,5 +1,7 @@
 # Splits and leadership transfers
 
+Leaderships now [follow capacity and latency](leader-share.md), and [shards merge](merges.md).
+
 ## Problem
 
 A new cluster has one shard, and must use all nodes within seconds. But each busy shard adds a log entry

@@ -63,3 +63,26 @@ larger and cheaper.
 Two clusters side by side see the same machine. At first the changes lost 1.4 to 2.9% there, partly for a larger closure and a regrown
 list for each batch of requests. Without those, the differences were -1.7% and +3.2%; a third pair stalled for seconds on both sides.
 A loss of 1 to 2% is likely.
+
+## Peaks under the largest writes
+
+These figures are from release 0.1.0. The table has the highest of five nodes under the largest writes,
+with one run through each interface: unary gRPC, the gRPC stream, the framed stream and the Go client. All but the Go client send to one
+node, which forwards. Concurrent callers repeat their write for 8 s.
+
+```sh
+go test ./benchmarks -run - -bench Memory -benchtime 1x
+```
+
+| Write | Callers | `--memory`, MiB | Peak, MiB |
+|---|---|---|---|
+| 8 million empty mutations, refused in 0.2 to 0.5 s | 1 | 256 | 44 to 59 |
+| 838,860 keys of 4 bytes | 1 | 256 | 216 to 236 |
+| The same | 16 | 512 | 470 to 477 |
+| Four values of 4 MiB | 64 | 512 | 451 to 489 |
+| The same, across two shards | 64 | 512 | 482 to 499; **514** with the Go client |
+
+The limit is the Go runtime's, which is soft. Each replica holds an unfinished cross-shard write in decoded form, at about
+100 bytes per mutation, so `--memory` [limits its operations](../docs/semantics.md#limits). With that limit, a node with 256 MiB accepts 204,800 keys across two shards,
+which peak at 106 to 139 MiB, and refuses 838,860 at a peak of 221 to 238 MiB. Those peak at 546 to 693 MiB of 1,024 (unary gRPC and the Go client). A compaction for erasure or space holds one entry of each of a shard's tables. Nodes with 256 MiB have also
+reached 338 MiB when an overloaded machine stalled 50,000 rows/s for seconds (before 0.1.0).

@@ -77,3 +77,14 @@ One worker needs 40% less CPU at light load, so a claim about CPU alone should a
 | 10,000 rows/s | 1 | 5,545 | 10,166 | 40 | 32 |
 | 10,000 rows/s | 2 | 3,672 | 10,214 | 65 | 9 |
 | 10,000 rows/s | 4 | 3,318 | 10,178 | 13 | 7 |
+
+## How a cluster is aged
+
+The memory of a node is the sum of its `--memory` and its part of the kernel's page cache.
+
+The command applies
+the profile's writes and range deletes at full speed until each node's tables are five times that sum. The shards thus grow through
+ordinary flushes, and hold the tombstones and receipts of that many rows. With `--dir`, later runs only replace what compaction has saved.
+
+Every 100 ms the command evicts random 2 MiB extents of each node's tables above the limit. That needs Linux 6.5, but no privilege.
+It differs from a small machine in two ways: the kernel would keep hot pages longer, and the cache exceeds its limit between evictions.

@@ -1,5 +1,7 @@
 # Latency after an overload
 
+[One limiter for each stage](limiter.md) came later, and describes the present overload control.
+
 ## Problem
 
 `overload` often had three times its earlier write p99, 5 s after the load fell back to half of the peak. The earlier guess was the

@@ -1,5 +1,7 @@
 # Two prompt followers, and followers that apply in batches
 
+A node now [uses the same two prompt followers](two-prompt-peers.md) for most of its shards.
+
 ## Problem
 
 On 18 two-core virtual machines at the fleet's per-node rate (375 replicas, 2,200 write calls/s), the

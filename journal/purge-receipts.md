@@ -1,5 +1,7 @@
 # Receipts, names and limits without the directory on the data path
 
+Receipts have since moved from the directory to [system shards](system-shards.md).
+
 ## Problem
 
 Receipts must be durable and searchable for a month, names must be unique in the cluster, and oversized purges must be

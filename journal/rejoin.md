@@ -124,3 +124,13 @@ None lost a write. Each is now a scripted scenario that fails on all ten seeds w
   all three survivors crash before that sync.
 - My first version of the third let a span be used twice. An old, wide child could then split off a replica that had voted and
   moved away. The exhaustive check does not model this path; only the simulation covers it.
+
+## The bounds and invariants of the check
+
+Any
+message can arrive late, repeatedly or never. The bounds cover old disks, moved directories, applied and skipped splits, a membership change,
+recorded losses and voters that a recovery has excluded. No state may violate these invariants:
+
+- Each term has one leadership, and each leader holds every earlier commit.
+- The copies of a committed entry and the unrepaired disks are a quorum.
+- No quorum confirms a leader after a later term has committed.

@@ -87,3 +87,18 @@ named purges, roles, holds and the new cutoff. The machine was heavily loaded.
 | `large` | Entries and messages above 1 MiB |
 | `minority` | Two nodes have one lasting fault or degradation each. Meanwhile each shard, including the directory, must serve a write within 10 s, and a purge and a scan must succeed |
 | `long` | Faults of up to 60 s |
+
+## The invariants
+
+| Failure | Invariant |
+|---|---|
+| `early commit` | A committed index is synced on a majority |
+| `early apply` | An applied entry is synced on its node |
+| `lost vote` | A sound disk reopens with every vote that it has sent |
+| `two committed entries` | A committed index has one term on all replicas |
+| `late commit index` | An append carries no commit index of a later term |
+| `two leaders`, `incomplete leader` | A term has one leader, whose log holds the commits of earlier terms |
+| `wrong voters` | Raft's voter sets equal the descriptor's |
+| `unconfirmed read` | Before a leader answers a latest get, a quorum of verified voters in no later term has answered a message sent after its arrival |
+| `too few copies` | Every applied write is on three disks, through splits, snapshots and moves |
+| `lost entries` | A sound disk reopens with every committed entry that it had synced |
