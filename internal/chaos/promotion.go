@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/server"
 	"github.com/wilvane/tidemark/internal/workload"
@@ -130,10 +132,24 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 	return bufferBudgetBytes
 }
 
+// waitForGCThresholds waits until each shard has its first GC threshold, whose checkpoint flushes the write buffer.
+func (run *promotion) waitForGCThresholds() {
+	for shard := range run.shardCount {
+		run.harness.WaitUntil("the shard has a GC threshold", recoveryTimeout, func() error {
+			_, err := run.scanRows(run.getShardSpan(shard), client.ScanOptions{Timestamp: client.Timestamp(hlc.MinValidTimestamp)})
+			if errors.Is(err, client.ErrBelowGCThreshold) {
+				return nil
+			}
+			return cmp.Or(err, errors.New("a scan at the lowest valid timestamp succeeds"))
+		})
+	}
+}
+
 func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	// A node starts to flush at three quarters of its budget.
 	bufferBytes := run.startCluster(harness) * 65 / 100
 	harness.pinLeaders(run.selectLeader) // Elections in progress end before the second call.
+	run.waitForGCThresholds()
 	harness.PrintProgress("filling the write buffers")
 	for harness.SumCounter("store_engine_buffer_bytes", run.leader) < float64(bufferBytes) {
 		run.sendWrites(bufferBytes/20, 0)
