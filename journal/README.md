@@ -85,6 +85,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Loaded versions in storage](loaded-versions.md)
 - [The shared log](shared-log.md)
 - [Restart: reading the log once](restart-replay.md)
+- [Snapshots as stored blocks](snapshot-blocks.md)
 - [Asynchronous direct writes of the log](direct-log-writes.md)
 - [Compressing log entries](entry-compression.md)
 - [A write buffer that is indexed on demand](write-buffer.md)

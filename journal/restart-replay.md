@@ -40,6 +40,9 @@ One node with two threads, 375 replicas and 1.0 million entries in 670 MiB, on a
 | Read calls | 2.0 million | 580 to 670 |
 | Peak resident memory, of 8 GiB | 1.4 to 1.6 GB | 1.7 to 1.9 GB |
 
+On a 32-core virtual machine, `experiments/restart-and-rebuild/measure.py restart` has 1.9 million entries in 1 GiB, in a memory file system.
+Three alternating runs took 7.3 to 8.8 s before and 2.8 to 3.0 s after. The longest wait for the loop fell from 3.2 to 3.9 s to at most 0.13 s.
+
 Applying is now 45% of the CPU time. The parallel scan and the limit per pass were not measured alone, and these runs do not reach the limit on entries.
 
 ## A test that passed by its seed

@@ -20,9 +20,15 @@ const (
 	snapshotVersion  = 2
 	chunkHeaderBytes = 30
 
+	// Only the recorded snapshots of earlier releases have kinds 2 and 3.
 	chunkTombstones  = 1 // The payload is a list of tombstones.
 	chunkEntries     = 2 // The payload is a sequence of records.
 	chunkLastEntries = 3
+	chunkBlocks      = 4 // The payload is the output of a table.StreamEncoder.
+	chunkLastBlocks  = 5
+
+	// maxChunkExpansion bounds a chunk's records over its size limit, and so the duration of its tasks.
+	maxChunkExpansion = 8
 
 	// tombstoneOverheadBytes estimates a tombstone's encoded size without its keys.
 	tombstoneOverheadBytes = 64
@@ -37,6 +43,7 @@ type SnapshotReader struct {
 	checkpoint Checkpoint
 	tombstones []tombstone.Tombstone
 	entries    *garbageFilter
+	encoder    table.StreamEncoder
 	sequence   uint64
 	isClosed   bool
 }
@@ -72,7 +79,7 @@ func (reader *SnapshotReader) GetSpan() keyspan.Span {
 	return reader.base.span.Intersect(reader.checkpoint.spanLimit)
 }
 
-// ReadChunk returns the next chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
+// ReadChunk returns the next compressed chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
 func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
 	base, checkpoint := reader.base, &reader.checkpoint
 	if reader.isClosed {
@@ -92,7 +99,7 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	for _, live := range base.tables {
 		rawBytes += live.file.RawBytes
 	}
-	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkEntries)
+	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkBlocks)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.gcThreshold))
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.deleteThreshold))
@@ -100,7 +107,7 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 		chunk = reader.appendTombstones(chunk, maxBytes)
 		chunk[5] = chunkTombstones
 	} else if chunk, isLast = reader.appendEntries(chunk, maxBytes); isLast {
-		chunk[5] = chunkLastEntries
+		chunk[5] = chunkLastBlocks
 	}
 	if err := reader.entries.err; err != nil {
 		return nil, false, err
@@ -122,16 +129,43 @@ func (reader *SnapshotReader) appendTombstones(chunk []byte, maxBytes int) []byt
 }
 
 func (reader *SnapshotReader) appendEntries(chunk []byte, maxBytes int) (_ []byte, isLast bool) {
-	for {
+	encoder := &reader.encoder
+	encoder.Output = chunk
+	for recordBytes := 0; recordBytes/maxChunkExpansion <= maxBytes; {
 		entry := reader.entries.nextEntry()
 		if entry == nil {
-			return chunk, true
+			isLast = true
+			break
 		}
-		// Stop when another entry of this size would make the chunk grow.
-		if chunk = entry.AppendRecord(chunk); len(chunk)+entry.GetRecordSize() > maxBytes {
-			return chunk, false
+		storedBytes, addedBytes := reader.copyBlock(maxBytes - encoder.GetSize())
+		if addedBytes == 0 {
+			storedBytes, addedBytes = entry.GetRecordSize(), entry.GetRecordSize()
+			encoder.AddEntry(entry)
+		}
+		recordBytes += addedBytes
+		// Stop while another block of about this size still fits, so that none is divided.
+		if encoder.GetSize()+2*storedBytes > maxBytes {
+			break
 		}
 	}
+	encoder.FinishBlock()
+	chunk, encoder.Output = encoder.Output, nil
+	return chunk, isLast
+}
+
+// copyBlock adds the stored block that the last entry starts, if it is below maxBytes and the snapshot
+// needs all its entries unchanged. It returns the block's sizes, or zeros.
+func (reader *SnapshotReader) copyBlock(maxBytes int) (storedBytes, recordBytes int) {
+	whole, isFound := reader.entries.findWholeBlock()
+	if !isFound {
+		return 0, 0
+	}
+	storedBytes, recordBytes = whole.GetSizes()
+	if storedBytes >= maxBytes || !reader.entries.keepBlock(whole) {
+		return 0, 0
+	}
+	reader.encoder.AddBlock(whole)
+	return storedBytes, recordBytes
 }
 
 // Close releases the checkpoint. It does no I/O, and may be called again.
@@ -152,6 +186,7 @@ type SnapshotWriter struct {
 	builder         tableBuilder
 	deleteThreshold hlc.Timestamp
 	tombstones      []tombstone.Tombstone
+	decoder         table.StreamDecoder
 	// previous is the last entry, without its value.
 	previous   table.Entry
 	sequence   uint64
@@ -195,17 +230,25 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.builder.gcThreshold || writer.isComplete {
 		return fmt.Errorf("%w: unexpected chunk with sequence %d and GC threshold %d", ErrCorruption, sequence, threshold)
 	}
-	switch kind, payload := chunk[5], chunk[chunkHeaderBytes:]; kind {
+	kind := chunk[5]
+	err := writer.writePayload(kind, chunk[chunkHeaderBytes:])
+	writer.isComplete = kind == chunkLastEntries || kind == chunkLastBlocks
+	if err == nil && writer.isComplete {
+		writer.tables, err = writer.builder.finishTable()
+	}
+	return err
+}
+
+func (writer *SnapshotWriter) writePayload(kind byte, payload []byte) error {
+	switch kind {
 	case chunkTombstones:
 		tombstones, err := tombstone.Decode(payload)
 		writer.tombstones = append(writer.tombstones, tombstones...)
 		return err
 	case chunkEntries, chunkLastEntries:
-		err := writer.writeEntries(payload)
-		if writer.isComplete = kind == chunkLastEntries; err == nil && writer.isComplete {
-			writer.tables, err = writer.builder.finishTable()
-		}
-		return err
+		return writer.writeEntries(payload)
+	case chunkBlocks, chunkLastBlocks:
+		return writer.writeBlocks(payload)
 	default:
 		return fmt.Errorf("%w: unknown chunk kind %d", ErrCorruption, kind)
 	}
@@ -215,14 +258,46 @@ func (writer *SnapshotWriter) writeEntries(payload []byte) error {
 	var entry table.Entry
 	for len(payload) > 0 {
 		size := entry.DecodeRecord(payload)
-		if size == 0 || !writer.spec.Span.ContainsKey(entry.Key) || (writer.builder.file != nil && entry.Compare(&writer.previous) < 0) {
-			return fmt.Errorf("%w: a record is truncated, out of order or outside %v", ErrCorruption, writer.spec.Span)
+		if size == 0 {
+			return fmt.Errorf("%w: the record in the last %d bytes is truncated", ErrCorruption, len(payload))
+		}
+		if err := writer.admitEntry(&entry); err != nil {
+			return err
 		}
 		if err := writer.builder.addEntry(&entry); err != nil {
 			return err
 		}
-		writer.previous = table.Entry{Key: append(writer.previous.Key[:0], entry.Key...), Timestamp: entry.Timestamp, ID: entry.ID}
 		payload = payload[size:]
+	}
+	return nil
+}
+
+func (writer *SnapshotWriter) writeBlocks(payload []byte) (err error) {
+	for len(payload) > 0 {
+		payload, err = writer.decoder.DecodeBlock(payload)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrCorruption, err)
+		}
+		for entry := range writer.decoder.ListEntries() {
+			if err := writer.admitEntry(entry); err != nil {
+				return err
+			}
+		}
+		if err := writer.builder.writer.AddStreamedBlock(&writer.decoder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitEntry checks the next entry's key, and creates the table for the first.
+func (writer *SnapshotWriter) admitEntry(entry *table.Entry) error {
+	if !writer.spec.Span.ContainsKey(entry.Key) || (writer.builder.file != nil && entry.Compare(&writer.previous) < 0) {
+		return fmt.Errorf("%w: a record is out of order or outside %v", ErrCorruption, writer.spec.Span)
+	}
+	writer.previous = table.Entry{Key: append(writer.previous.Key[:0], entry.Key...), Timestamp: entry.Timestamp, ID: entry.ID}
+	if writer.builder.file == nil {
+		return writer.builder.createTable()
 	}
 	return nil
 }

@@ -88,22 +88,29 @@ func (builder *tableBuilder) addRevisedEntry(revision *revisionBuilder, cursor *
 	return revision.writer.AddFromSource(cursor, entry)
 }
 
-func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
+func (builder *tableBuilder) addEntry(entry *table.Entry) error {
 	if builder.file == nil {
-		builder.file = builder.engine.files.allocateFile(builder.span, builder.erasedThrough)
-		id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), builder.getCompression()
-		if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
-			builder.engine.reusedFileCount.Add(1)
-			builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, id, compression)
-		} else {
-			builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, id, compression)
-		}
-		if err != nil {
+		if err := builder.createTable(); err != nil {
 			return err
 		}
-		builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
 	}
 	return builder.writer.Add(entry)
+}
+
+func (builder *tableBuilder) createTable() (err error) {
+	builder.file = builder.engine.files.allocateFile(builder.span, builder.erasedThrough)
+	id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), builder.getCompression()
+	if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
+		builder.engine.reusedFileCount.Add(1)
+		builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, id, compression)
+	} else {
+		builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, id, compression)
+	}
+	if err != nil {
+		return err
+	}
+	builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
+	return nil
 }
 
 // mayCopyFrom is false before the first entry, and if source's blocks should be compressed harder.

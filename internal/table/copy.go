@@ -36,11 +36,21 @@ func (whole WholeBlock) ListEntries(firstIndex int) iter.Seq[*Entry] {
 // AddBlock appends the entries of whole, which must sort after the previous one, and moves its
 // cursor past them. The block keeps its compression.
 func (writer *Writer) AddBlock(whole WholeBlock) error {
+	writer.addStoredBlock(whole.cursor.leaf.data, func() blockHandle { return writer.storeEncodedBlock(whole.takeEncodedBlock()) })
+	return writer.err
+}
+
+// GetSizes returns the block's length in its file, and that of its records.
+func (whole WholeBlock) GetSizes() (storedBytes, recordBytes int) {
+	return int(whole.cursor.bulkHandle.length), len(whole.cursor.leaf.data)
+}
+
+// takeEncodedBlock returns the stored block without its checksum, and moves the cursor past it.
+func (whole WholeBlock) takeEncodedBlock() []byte {
 	cursor := whole.cursor
 	stored := cursor.dataReader.getStoredBlock(cursor.bulkHandle)
-	writer.addStoredBlock(cursor.leaf.data, func() blockHandle { return writer.storeEncodedBlock(stored[:len(stored)-checksumBytes]) })
 	cursor.leaf.low = cursor.leaf.high
-	return writer.err
+	return stored[:len(stored)-checksumBytes]
 }
 
 // GetTable returns the table of an open cursor.
