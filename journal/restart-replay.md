@@ -45,6 +45,11 @@ Three alternating runs took 7.3 to 8.8 s before and 2.8 to 3.0 s after. The long
 
 Applying is now 45% of the CPU time. The parallel scan and the limit per pass were not measured alone, and these runs do not reach the limit on entries.
 
+## A livelock
+
+At first, taking an entry also cleared its mark, so that a second follower got its own task. Any other read between the task and the append then made the leader
+prefetch again, for ever. 600 seeds missed that, and 2,000 found it. The mark now stays, so a second reader takes the entry from the page cache, on the loop.
+
 ## A test that passed by its seed
 
 The new order of reads made `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fail. I first blamed the checkpoints by entry count, but

@@ -90,7 +90,6 @@ func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([
 			return nil, fmt.Errorf("%w: segment %d: checksum mismatch at offset %d: expected %#08x, actual %#08x",
 				ErrCorruption, location.segment, location.offset, location.checksum, actual)
 		}
-		group.slots[start+number].isPrefetched = false
 		entries = append(entries, raft.Entry{Term: location.term, Index: group.baseIndex + uint64(start+number) + 1, Data: data})
 	}
 	group.log.stats.CacheMissCount += uint64(count)

@@ -14,7 +14,7 @@ import (
 type slot struct {
 	term, segment            uint64
 	offset, length, checksum uint32
-	// isPrefetched is set from the end of a prefetch until GetEntries returns the entry.
+	// isPrefetched is set once a task has read the data. It stays set, or another reader could starve the one that waits.
 	isPrefetched bool
 }
 

@@ -115,7 +115,6 @@ func (group *Group) takePrefetchedEntry(slotIndex int) (entry raft.Entry, isFoun
 	entry = raft.Entry{Term: location.term, Index: group.baseIndex + uint64(slotIndex) + 1, Data: data}
 	delete(prefetched.dataByPosition, location.getPosition())
 	prefetched.byteCount -= getCacheCost(entry)
-	location.isPrefetched = false
 	group.log.stats.CacheMissCount++
 	return entry, true
 }

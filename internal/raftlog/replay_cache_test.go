@@ -92,9 +92,7 @@ func TestPrefetchedEntriesAreReadOnceAndOutsideTheReadPool(t *testing.T) {
 	require.Equal(t, expected, readAllData(t, group))
 	require.Zero(t, harness.log.prefetched.byteCount)
 
-	require.False(t, group.PrefetchEntries(1, 41, math.MaxInt, func() {}), "the next caller needs its own read")
-	harness.world.RunFor(time.Second)
-	require.True(t, group.PrefetchEntries(1, 41, math.MaxInt, nil))
+	require.True(t, group.PrefetchEntries(1, 41, math.MaxInt, nil), "another caller's GetEntries must not undo a prefetch")
 	_, err := group.GetEntries(1, 41, math.MaxInt)
 	require.ErrorIs(t, err, ErrCorruption)
 	require.ErrorIs(t, harness.failure, ErrCorruption)
