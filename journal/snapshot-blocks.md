@@ -27,8 +27,9 @@ There were three alternating runs at 19,600 rows/s. The latencies are those of t
 | Write p99, against about 15 ms without a rebuild | 15 to 16 ms | 15 to 17 ms |
 | Read p99, against 5.0 to 6.2 ms | 7.6 to 7.7 ms | 7.1 to 8.6 ms |
 
-**The target is missed, and the remaining bound is not known.** The receiver uses under one of its four cores. A run with 535 MB on another machine also took 10 s,
-which suggests a fixed delay. The blocks and the higher rate were not measured separately.
+**The target is missed.** I had assumed that all four senders refill an emptied node at once. A timeline of the sent bytes shows two snapshots at a time,
+which is the planner's limit per node, and the receiver uses under one of its four cores. A lower `maxMoveCost` has not been tried.
+The blocks and the higher rate were not measured separately.
 
 ## What failed
 
