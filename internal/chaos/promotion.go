@@ -143,6 +143,7 @@ func (run *promotion) waitForGCThresholds() {
 			return cmp.Or(err, errors.New("a scan at the lowest valid timestamp succeeds"))
 		})
 	}
+	run.harness.ComputeDigest(0) // It waits until the followers have applied the thresholds too.
 }
 
 func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
