@@ -18,7 +18,9 @@ func (connection *connection) getCutoffConnection() *connection {
 	defer connection.mutex.Unlock()
 	if connection.cutoffConnection.Load() == nil {
 		second = newConnectionWithin(connection.lifetime, connection.client, connection.binding, connection.node, connection.address)
+		second.mutex.Lock()
 		_ = second.start() // It fails only after the end of the lifetime.
+		second.mutex.Unlock()
 		connection.cutoffConnection.Store(second)
 	}
 	return connection
