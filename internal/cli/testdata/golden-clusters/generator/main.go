@@ -107,6 +107,9 @@ func main() {
 	}
 	time.Sleep(2 * time.Second)
 	generator.writeEveryKind(2)
+	if exec.Command(binary, "limit", "--help").Run() == nil { // Merges and rate limits begin with format version 7.
+		generator.writeMergeAndLimit()
+	}
 	generator.writeSettings(pb.NewPurgesClient(connection))
 	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", "row/")
 	generator.recordCommand([]string{"seals"}, "", "seal", "list")
@@ -246,6 +249,18 @@ func (generator *generator) writeLoads(suffix string) {
 	generator.runCommand("", "purge", "undo", "undone-"+suffix, "--yes")
 	generator.recordReceipt("undone-" + suffix)
 	generator.recordCommand([]string{"name", "keys", "state"}, "", "purge", "status", keyPurge["purge_id"].(string))
+}
+
+func (generator *generator) writeMergeAndLimit() {
+	generator.runCommand("", "shard", "split", "row/520")
+	generator.recordCommit(generator.runCommand("", "put", "row/521", "written to the source"))
+	for _, listed := range generator.runCommand("", "shard", "list")["shards"].([]any) {
+		if shard := listed.(map[string]any); shard["end"] == "row/520" {
+			generator.runCommand("", "shard", "merge", fmt.Sprint(shard["id"]))
+		}
+	}
+	generator.runCommand("", "limit", "set", "--prefix", "limited/", "--rows-per-second", "1000")
+	generator.recordCommand([]string{"limits"}, "", "limit", "list")
 }
 
 func (generator *generator) writeSettings(purges pb.PurgesClient) {
