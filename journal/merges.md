@@ -48,8 +48,9 @@ rejoins, so it vouches for no purge above its freeze.
 [Fleet](../docs/fleet.md#splits-merges-and-leaders) has the thresholds. Sizes alone prevent oscillation, so a trimmed shard merges within seconds of its compaction. Load needs a memory:
 the peak rate, and ten minutes in the shard's state, which outlast its leaders. A split by size resets the peak, or a channel's old shards would stay for its half-life.
 
-"Busy" is 1,000 requests per second as a leader. That figure is a choice, and may be too high: in two runs, the 30 nodes of the `grow` scenario ended at 1.26 and
-1.27 times the mean leader load, where it allows 1.25.
+"Busy" is 300 requests per second as a leader. The first choice was 1,000, but the 30 nodes of the `grow` scenario lead 350 each, and one with two shards
+of 245 could neither transfer nor split either. Four runs ended at 1.19 to 1.27 times the mean leader load, where it allows 1.25, and one took 214 s to settle.
+With 300, two runs ended at 1.11 and 1.18 after about 70 s. The figure is fitted to that scenario, and its CPU cost between the two rates was not measured.
 Loop utilization would not serve, because pacing makes it nearly independent of the load.
 
 ## Purged boundaries

@@ -26,7 +26,7 @@ func (cluster *testCluster) readKeys(requestRate int, duration time.Duration) {
 }
 
 func TestShardCountFollowsSustainedLoad(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{BusyRequestRate: 300})
+	cluster := newTestCluster(t, 5, directory.Tuning{})
 	cluster.world.RunFor(5 * time.Second)
 	idleCount := len(cluster.listDescriptors())
 	cluster.readKeys(250, 30*time.Second)

@@ -53,7 +53,7 @@ func getTransferCount(stats directory.Stats) uint64 { return stats.TransferCount
 func getMoveCount(stats directory.Stats) uint64     { return stats.StartedMoveCount }
 
 func TestNewClusterSpreadsLoadWithFewShards(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{BusyRequestRate: 300})
+	cluster := newTestCluster(t, 5, directory.Tuning{})
 	random := cluster.newRandom()
 	cluster.startLoad(2000, func() []byte { return makeKey(int(math.Pow(60_000, random.Float64()))*7919%60_000*10 + random.IntN(8)) })
 	elapsed := cluster.waitUntil("leader load is even", 40*time.Second, func() bool { return cluster.getLeaderImbalance() < 1.25 })

@@ -14,7 +14,7 @@ const (
 	// At defaultDedicatedLeaderNodeCount, the service answers half of its highest rate of periodic reports.
 	defaultDedicatedLeaderNodeCount = 250
 	// defaultBusyRequestRate is a small part of what one core serves. See journal/merges.md.
-	defaultBusyRequestRate = 1000
+	defaultBusyRequestRate = 300
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have
