@@ -90,3 +90,14 @@ fails with `ErrClusterReplaced`, as documented. It and `old-disk` now permit tha
 
 `full-disk` failed once under the race detector, with 41 of 128 MiB free after its wait of two minutes. The log and compactions release space after the first refusal,
 and the wait made one put of 256 KiB for each run of `status`, so its outcome depended on that command's speed. It now fills the disks again before each run.
+
+## Races found by repetition
+
+Whole packages passed several times on a busy machine. Repeating the newest tests alone, tens to hundreds of times, exposed most of these:
+
+| Test | Failures | Cause |
+|---|---|---|
+| `TestCutoffDoesNotWaitBehindPages`; the scenarios `checkpoint` and `grow` | About 1 in 6 for the first, with the race detector; then 0 of 500 | The client started its connection for cutoffs without that connection's mutex. It also recorded a large response only after the callbacks. |
+| `TestHealthWatchFollowsReadiness` | Once. `TestStartedNodeServesEveryNewConnection` reproduces it in 3 of 24 runs; then 0 of 24 | `/readyz` reported the start while the startup server still accepted gRPC connections. |
+| `promotion` | 3 of 24 | The checkpoint of a shard's first GC threshold flushed the write buffers that the scenario was filling. The new budgets for entries and state were wrong guesses. |
+| `TestManyRequestsAreDecodedInPartsAndAllAnswered` | Once, with the race detector | Its 12,289 requests queued for over a second, so the scheduler refused them. Stream tests in real time now run without that delay policy. |

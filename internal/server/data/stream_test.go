@@ -39,6 +39,7 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	server.GetIdentity = func() recipient.Identity { return recipient.Identity{ClusterID: 1, NodeID: 1} }
 	server.CreateGRPCServer()
 	server.RegisterService(serve)
+	server.scheduler.cycle.Delay = nil // Its refusals depend on the speed of the machine. runModel tests them in virtual time.
 	(&admin.Server{Backend: server.Backend}).RegisterServices()
 	go loop.Run()
 	t.Cleanup(loop.Stop)
