@@ -45,6 +45,8 @@ type Faults struct {
 	// process kills itself instead of making the change that brings it to zero.
 	CrashCountdown atomic.Int64
 	CrashPoints    CrashPoints
+	// hasCrashCountdown distinguishes a CrashCountdown that has expired from none.
+	hasCrashCountdown atomic.Bool
 	// CrashOperation is the fileOperation that CrashCountdown or CrashPoints last stopped.
 	CrashOperation atomic.Uint32
 	// CrashPurgeStep, if positive, is a position in purgeSteps, counted from 1. The process kills itself
@@ -82,6 +84,7 @@ func (set *NodeSet) containsNode(node identity.NodeID) bool {
 // Clear ends every fault except BuffersWrites, which is harmless by itself.
 func (faults *Faults) Clear() {
 	faults.CrashPoints.Task.Store(0)
+	faults.hasCrashCountdown.Store(false)
 	faults.BlockedSenders.Clear()
 	faults.BlockedReceivers.Clear()
 	faults.SlowReceivers.Clear()
@@ -160,4 +163,15 @@ func (executor holdingExecutor) Submit(class env.TaskClass, task func()) {
 		waitWhileSet(&executor.faults.HoldsApply)
 		executor.Executor.Submit(class, task)
 	}()
+}
+
+// startCrashCountdown makes the node crash after operationCount file operations, unless cancelCrashCountdown comes first.
+func (faults *Faults) startCrashCountdown(operationCount int64) {
+	faults.CrashCountdown.Store(operationCount)
+	faults.hasCrashCountdown.Store(true)
+}
+
+// cancelCrashCountdown reports whether the countdown has expired already. The process may not have exited yet.
+func (faults *Faults) cancelCrashCountdown() (hasExpired bool) {
+	return faults.hasCrashCountdown.Swap(false) && faults.CrashCountdown.Swap(0) <= 0
 }

@@ -260,10 +260,12 @@ func (harness *Harness) RestoreCluster() {
 	harness.reportUnexpectedExits()
 	var downNodes []*local.Node
 	for _, node := range harness.ListOtherNodes() {
-		if faults := harness.GetFaults(node); faults.FailsSync.Load() || faults.CapacityBytes.Load() == 1 {
-			harness.KillNodes(node) // It may have seen the error, and be about to exit.
+		faults := harness.GetFaults(node)
+		hasExpired := faults.cancelCrashCountdown()
+		if hasExpired || faults.FailsSync.Load() || faults.CapacityBytes.Load() == 1 {
+			harness.KillNodes(node) // It may have seen the fault, and be about to exit.
 		}
-		harness.GetFaults(node).Clear()
+		faults.Clear()
 		harness.RequireNoError(node.SendSignal(syscall.SIGCONT), "resume a node")
 		if harness.isDown(node) || node.GetExitError() != nil {
 			downNodes = append(downNodes, node)

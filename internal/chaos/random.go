@@ -63,7 +63,7 @@ var randomFaults = []randomFault{
 	}},
 	{"crash at a file operation", func(harness *Harness, nodes []*local.Node) {
 		harness.ExpectExit(nodes[0])
-		harness.GetFaults(nodes[0]).CrashCountdown.Store(1 + harness.Random.Int64N(10))
+		harness.GetFaults(nodes[0]).startCrashCountdown(1 + harness.Random.Int64N(10))
 	}},
 	{"split", func(harness *Harness, _ []*local.Node) {
 		config := workload.NewConfig()
