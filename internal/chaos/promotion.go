@@ -136,7 +136,7 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 func (run *promotion) waitForGCThresholds() {
 	for shard := range run.shardCount {
 		run.harness.WaitUntil("the shard has a GC threshold", recoveryTimeout, func() error {
-			_, err := run.scanRows(run.getShardSpan(shard), client.ScanOptions{Timestamp: client.Timestamp(hlc.MinValidTimestamp)})
+			_, err := run.scanRows(run.getShardSpan(shard), client.ScanOptions{Timestamp: hlc.MinValidTimestamp})
 			if errors.Is(err, client.ErrBelowGCThreshold) {
 				return nil
 			}
