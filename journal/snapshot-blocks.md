@@ -35,3 +35,8 @@ The blocks and the higher rate were not measured separately.
 
 The measured build did not compress a chunk of blocks again. Large values that resemble each other then took more bytes than before, and
 `TestSlowRebuildKeepsNoPurgedRowOfAnotherShard` timed out. That pass is therefore back, and its cost is not in the figures.
+
+## The default stays at 64 MiB
+
+The runs above doubled `--snapshot-rate` to 128 MiB. That fills a link of 1 Gbit/s. On a busy machine, `slow-follower` then had p99 ratios of 2.8 to 25 during its rebuild,
+against a limit of 1.5. The rate was not shown to be the cause, but the default was restored.

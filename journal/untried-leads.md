@@ -7,13 +7,17 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
+| After a pause under 1,000 clients, the p99 stayed 87 times the normal one in one run of three, on a contended host. | `routing/prober.go` |
+| `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fails on one of twelve other seeds, so leaderships can still flap on equally slow disks. | `liveness/` |
+| A node that was stopped half of the time kept leading, in one run on a busy machine. | `liveness/` |
+| The first step of a merge flushes, so a disk that has just filled can block its replica, as a split does. | `shard/merge.go` |
+| The scrub does not check that the holes of a revised table are zero. | `lsm/revisions.go` |
 | With 10,001 shards on five nodes, all were unavailable 50 s after a restart. Seen at `128b67c`, on four busy cores, and for two minutes at `b80e273`, at a load average of 120. 2,000 shards restarted in 2 s. | `store/store.go` |
 | `TestDegradedNodesCostAlmostNothing`, with a link of 18 kB/s, had a write of 1.4 s against its limit of 1 s. Seen in 1 of 100 seeds, at an intermediate commit. | `simulation/latency_targets_test.go` |
 | A replica that is installing a snapshot while another shard's loss is recorded starts Unproven. | `store/repair/data_loss.go` |
 | A learner is cancelled and restarted in a loop, if its shard's reported size is too low. | `placement/plan.go` |
 | `GetPurge` of an erased purge writes a row, so it fails while the directory takes no writes. | `purge/erasure_time.go` |
 | The addresses that restarted members have given never expire. | `server/formation/member_addresses.go` |
-| The unit keeps systemd's default start limit, so five quick failures, as with a late volume, end its restarts. | `/packaging/tidemark.service` |
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
 | A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/guard/inbound.go` |
 | A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_installer.go` |
