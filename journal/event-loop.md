@@ -230,6 +230,6 @@ On a quiet 32-core machine, the rebuilt loop raised the read p99 at 250,000 rows
 Halving cost 5% of CPU and did not shorten the tail, so it was not kept. These machines were too noisy to exclude either guess. The
 unpaced window that the pacer measures every 8 s is an untested third one.
 
-[Single runs on a quiet machine](../docs/performance.md#variations-of-the-peak) then supported the first two guesses. With the defaults, each of
+[Single runs on a quiet machine](past-performance-runs.md#variations-of-the-peak) then supported the first two guesses. With the defaults, each of
 12 consecutive seconds had a read p99 of 28 to 34 ms, so a window every 8 s is not the cause. With 1 ms cycles each second had 20 to 23 ms.
 Without cross-shard writes six of ten seconds had 11 to 14 ms, and the others 18 to 55 ms.

@@ -1,0 +1,116 @@
+# Performance runs before release 0.2.0
+
+The latency targets were a p99 of 25 ms for writes and 10 ms for reads. [The manual](../docs/performance.md) has the current figures.
+
+## Method
+
+A build before 0.2.0, release 0.1.0 and [PostgreSQL 18.6 with four standbys](../experiments/postgres-comparison/README.md)
+alternate for three rounds on one otherwise idle virtual machine: 32 AMD EPYC vCPUs, loopback, and fsync to **one** virtual disk.
+The data fits in memory. No call failed, and the checker found no violation.
+
+```sh
+experiments/baseline-generator/build bin/tidemark-0.1.0
+benchmarks/compare bin/tidemark-0.1.0 latency 41      # and seeds 42 and 43
+benchmarks/compare bin/tidemark-0.1.0 saturated 41
+```
+
+| [Point](../docs/measuring.md#operating-points) | Preload + warm-up + duration, s | Server; generator cores | On the other cores |
+|---|---|---|---|
+| `peak` | 0 + 20 + 10 | 32 shared | |
+| `bursts` | 2 + 3 + 10 | 32 shared | |
+| `fleet-rate` | 4 + 5 + 10 | 12; 6 | `light`, `callers` |
+| `light` | 1 + 2 + 5 | 5; 3 | `fleet-rate`, `callers` |
+| `callers` | 1 + 2 + 5 | 4; 2 | `fleet-rate`, `light` |
+| `saturated` | 1 + 1 + 3 | 5; 5 | Two other shapes, the engine's benchmark |
+
+**These runs are not a steady state.** They end before retention, erasure and most compactions begin, and before PostgreSQL's
+first checkpoint. The full-length `peak` and the `aged` point were not measured on that build.
+
+## Fixed rates
+
+Cells are medians or ranges of three runs. Bold figures miss a target.
+
+| Point | Server | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|---|
+| `fleet-rate` | Tidemark | 13,500 (13,300-13,560) | 10.9; **29-31** | 4.3; **10.5-11.7** |
+| | 0.1.0 | 4,710 (4,690-4,740) | 5.4; 16-18 | 2.9; 7.1-8.3 |
+| `peak` | Tidemark | **39,000** (31,100-39,500) | 15.2; **34-60** | 6.9; **30-46** |
+| | 0.1.0 | 22,000 (21,600-22,200) | 7.0; 19-295 | 4.0; 8.5-274 |
+| `peak`, 30 + 15 s\* | Tidemark | **35,100** (34,900-37,700) | 15.6; **32-36** | 7.2; **31-33** |
+| | 0.1.0 | 21,300 (20,000-21,600) | 7.6; 20-31 | 4.4; 9.3-17 |
+| `bursts` | Tidemark | 25,600 (24,800-27,600) | 13.0; **206-363** | 4.7; **184-344** |
+| | 0.1.0 | 10,100 (10,100-10,400) | 5.5; 206-385 | 3.3; 197-377 |
+| `bursts`, 2 + 10 + 10 s\* | Tidemark | 24,200 (23,700-25,000) | 12.7; **35-127** | 4.7; **28-96** |
+| | 0.1.0 | 10,300 (9,900-10,700) | 5.9; 109-422 | 3.4; 101-414 |
+| `light` | Tidemark | 11,100 (10,500-11,700) | 7.2; 14-15 | 2.0; **6.4-6.9** |
+| | 0.1.0 | 4,050 (3,980-4,160) | 4.2; 12-14 | 2.1; 6.8-7.3 |
+| | PostgreSQL | 3,540 (3,480-3,610) | 3.2; 12-25 | 0.5; 1.6-1.7 |
+| | PostgreSQL, one worker | 4,750 (4,660-4,820) | 2.2; 7-20 | 0.7; 1.8-2.1 |
+| `light`, 3 reads | Tidemark | 9,440 (9,360-9,720) | 10.1; **20-27** | 3.7; **9.3-16** |
+| | 0.1.0 | 3,450 (3,320-3,480) | 4.3; 14-15 | 2.2; 6.8-8.1 |
+| | PostgreSQL | 2,660 (2,600-2,660) | 2.7; 7-16 | 0.5; 1.7-1.9 |
+| | PostgreSQL, one worker | 3,900 (3,860-3,980) | 2.1; 7-11 | 2.3; 13-76 |
+
+\* Another build before 0.2.0, with random seeds, on another machine of the same type.
+
+Tidemark needs 1.6 to 2.9 times less CPU than 0.1.0, but its median write takes about twice as long:
+[it proposes writes every 8 ms](event-loop.md).
+
+| Point | CPU target | Result | Latency target |
+|---|---|---|---|
+| `fleet-rate` | 2.7 times less than 0.1.0 | 2.9 times | Missed |
+| `peak` | 45,000 rows/s per core | Missed | Missed |
+| `bursts` | None | | Missed |
+| `light` | Twice PostgreSQL's rows per core | 3.1 and 3.6 times; 2.3 and 2.4 against one worker | PostgreSQL's read p99: missed |
+
+## Variations of the peak
+
+One run each before 0.2.0, of `go run ./benchmarks/measure peak --seed 44` with these flags:
+
+| Flags | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|
+| `--warm-up 95s --duration 25s`, which outlasts the retention and the history | **33,100** | 14.9; **32** | 6.8; **31** |
+| `--warm-up 12s --duration 10s --server-flag=--cycle-interval=1ms` | **38,900** | 11.4; **30** | 5.0; **22** |
+| `--warm-up 12s --duration 10s -- --cross-shard-share 0` | 46,900 | 15.4; **32** | 6.6; **20** |
+
+Reads that wait for cross-shard writes probably cause much of the read p99. No trace has confirmed that.
+
+## Saturated
+
+Thousands of rows/s per core with 1,024 calls in flight: the median, and the worst run in brackets. PostgreSQL's one client merges
+all calls, so only Tidemark's one-client column has the same opportunity to batch.
+
+| [Shape](../docs/measuring.md#shapes) | 200 clients | One client | 0.1.0, 200 clients | PostgreSQL | Over PostgreSQL: 200 clients; one |
+|---|---|---|---|---|---|
+| `messaging` | 24.0 (16.9) | 45.2 (44.0) | 15.9 (14.8) | 12.4 (10.2) | 1.93; 3.64 |
+| `3-reads` | 13.3 (13.0) | 29.0 (27.6) | 9.3 (8.5) | 6.6 (6.0) | 2.02; 4.39 |
+| `7-reads` | 8.1 (7.1) | 18.4 (13.3) | 4.8 (4.1) | 3.5 (3.1) | 2.31; 5.27 |
+| `gets` | 15.9 (15.7) | 32.2 (30.4) | 10.5 (9.8) | 17.8 (14.9) | 0.89; 1.80 |
+| `older-pages` | 22.0 (14.6) | 39.4 (36.2) | 15.3 (13.2) | 10.4 (10.2) | 2.11; 3.78 |
+| `one-row` | 15.1 (12.3) | 27.3 (23.0) | 9.3 (7.9) | 7.7 (7.0) | 1.96; 3.53 |
+| `long-keys` | 23.3 (19.0) | 36.1 (35.9) | 14.4 (13.5) | 10.0 (8.8) | 2.34; 3.62 |
+| `random-keys` | 26.7 (22.0) | 48.8 (47.6) | 17.8 (14.5) | 12.8 (11.1) | 2.09; 3.82 |
+| `incompressible` | 23.7 (17.2) | 46.8 (43.4) | 15.5 (14.2) | 12.3 (10.3) | 1.94; 3.82 |
+| `cold-channels` | 26.0 (24.3) | 50.4 (49.0) | 18.9 (15.2) | 22.9 (21.2) | 1.13; 2.20 |
+| `hot-channel` | 24.0 (18.8) | 46.0 (45.7) | 16.1 (15.8) | 13.7 (10.9) | 1.75; 3.37 |
+| `small-deletes` | 19.7 (18.2) | 42.6 (39.1) | 14.6 (12.6) | 12.6 (10.5) | 1.56; 3.37 |
+| Geometric mean | | | | | **1.77; 3.43** |
+
+**The target is missed:** 4 times PostgreSQL in the geometric mean, with no shape below 2. Tidemark used only 1.6 to 4.2 of its five
+cores, and PostgreSQL 3.6 to 4.5. With 200 clients, `messaging` reached 77,000 calls/s (43,000 in the worst run), against 68,000 for 0.1.0
+and 55,000 for PostgreSQL. The host was contended in the first round, which timed out before `small-deletes` with one client.
+
+## Roofline
+
+CPU time per row over all five replicas, for the median `peak` run. A write call has 2.07 rows.
+
+| Part | Roofline, µs | Source |
+|---|---|---|
+| Storage engine | 5.3 | [Its roofline](../docs/performance-engine.md#the-main-job), without the cache of repeated pages |
+| Writing the log | 0.4 | 112 value bytes, five times, at 0.65 ns each |
+| Sending read results | 3.1 | 4,700 value bytes, assuming the same cost per byte |
+| Total | 8.8 | |
+| **Measured** | **25.6** | 2.9 times the roofline |
+
+The roofline counts only moving and compressing bytes. In a node's profile, system calls take 21 to 24%, prefetching 5 to 6% and
+compression 4%. No other function exceeds 4%.
