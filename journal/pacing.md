@@ -124,3 +124,12 @@ Decoding without allocation could save about 1%, and was not built. With 200 cli
 the node shares those system calls. `saturated` used 4.2 of five cores, before and after, once the generator had eleven.
 
 Mutual TLS cost 8, 12 and 13% at `fleet-rate`, simultaneous. The cipher is a third of that.
+
+## The steady state of `peak` is worse than in 0.5.0
+
+Three further runs at 4987047, with 95 s of warm-up and `--details`, had p99 latencies of 403 / 21, 999 / 971 and 268 / 13 ms for writes and reads, and 1, 2 and 0 errors.
+The host took 2 to 8% of the second run's CPU time while it was measured.
+
+In all three, a write spent most of its time waiting for its commit: 32 to 61 ms in the mean. Each log was syncing for 78 to 86% of the time, while the five nodes wrote 300 to 640 MB/s to
+their one disk. So the disk bounds the writes. Why 0.5.0 suffers less is not known. Candidates, none of them tested: more frequent syncs, the leader's own sync before a
+commit, and the holes that erasure punches.
