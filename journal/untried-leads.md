@@ -3,12 +3,6 @@
 These suspicions are neither reproduced nor refuted. They are model-labelled, and by reading unless stated. A lead becomes a [bug](bugs/README.md) once it repeats.
 Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
-## Could lose data or give a wrong answer
-
-| Lead | Where |
-|---|---|
-| A record check with a forced `recover` found two receipts whose purges it did not count as committed. Its gRPC writers resent their request IDs to the successor, which the clients never do, so the check may be at fault. Seen once. | `purge/receipt/` |
-
 ## Could crash, hang or break another promise
 
 | Lead | Where |
