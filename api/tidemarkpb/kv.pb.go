@@ -756,7 +756,9 @@ type SealChange struct {
 	// The write fails with STALE_FENCE if an opposite change of one of its keys may have been logged above this timestamp.
 	Fence uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// If empty, a removal ends every seal. Only creations of format versions up to 5 lack it.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, the write sets or removes this retention policy instead of a seal.
+	Retention     *RetentionChange `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,77 @@ func (x *SealChange) GetName() string {
 	return ""
 }
 
+func (x *SealChange) GetRetention() *RetentionChange {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// RetentionChange is the policy that a SealChange sets or removes.
+type RetentionChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The policy's own bounds. SealChange.span is clipped to each shard.
+	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// Zero keeps the rows forever.
+	KeepNanoseconds uint64 `protobuf:"varint,2,opt,name=keep_nanoseconds,json=keepNanoseconds,proto3" json:"keep_nanoseconds,omitempty"`
+	// The change shortens the retention of a key, so it needs the range-delete permission.
+	IsShortening  bool `protobuf:"varint,3,opt,name=is_shortening,json=isShortening,proto3" json:"is_shortening,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionChange) Reset() {
+	*x = RetentionChange{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionChange) ProtoMessage() {}
+
+func (x *RetentionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionChange.ProtoReflect.Descriptor instead.
+func (*RetentionChange) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RetentionChange) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *RetentionChange) GetKeepNanoseconds() uint64 {
+	if x != nil {
+		return x.KeepNanoseconds
+	}
+	return 0
+}
+
+func (x *RetentionChange) GetIsShortening() bool {
+	if x != nil {
+		return x.IsShortening
+	}
+	return false
+}
+
 // PurgeOptions describes the deletes of one write.
 type PurgeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -858,14 +931,16 @@ type PurgeOptions struct {
 	// The receipt lists the write's point deletes. The server sets it; only log entries of format versions 1 to 5 lack it.
 	ListsKeys bool `protobuf:"varint,20,opt,name=lists_keys,json=listsKeys,proto3" json:"lists_keys,omitempty"`
 	// With seal: the seal's name, which is the purge's. Empty stands for the purge's ID. Only nodes set it.
-	SealName      *string `protobuf:"bytes,30,opt,name=seal_name,json=sealName,proto3,oneof" json:"seal_name,omitempty"`
+	SealName *string `protobuf:"bytes,30,opt,name=seal_name,json=sealName,proto3,oneof" json:"seal_name,omitempty"`
+	// The write fails with PRECONDITION_FAILED unless this retention policy governs its only span. Only nodes set it.
+	PolicyId      string `protobuf:"bytes,40,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +952,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +965,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PurgeOptions) GetName() string {
@@ -998,6 +1073,13 @@ func (x *PurgeOptions) GetSealName() string {
 	return ""
 }
 
+func (x *PurgeOptions) GetPolicyId() string {
+	if x != nil {
+		return x.PolicyId
+	}
+	return ""
+}
+
 type WriteResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -1013,7 +1095,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1107,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1120,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
@@ -1081,7 +1163,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1175,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1188,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1143,7 +1225,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1237,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1250,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1203,7 +1285,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1297,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1310,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -1259,7 +1341,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1353,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1366,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MultiGetRequest) GetKeys() [][]byte {
@@ -1319,7 +1401,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1413,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1426,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MultiGetResponse) GetRows() []*Row {
@@ -1370,7 +1452,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1464,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1477,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1416,7 +1498,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1510,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1523,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1483,7 +1565,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1577,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1590,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1588,7 +1670,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1682,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1695,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1658,7 +1740,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1752,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1765,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1725,7 +1807,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1819,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1832,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1776,7 +1858,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1870,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1883,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1835,7 +1917,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1929,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1942,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1950,7 +2032,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2044,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2057,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2044,7 +2126,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2138,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2151,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -2089,7 +2171,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2183,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2196,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -2133,7 +2215,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2227,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2240,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2179,7 +2261,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2273,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2286,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2240,7 +2322,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2334,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2347,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2323,7 +2405,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2417,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2430,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2395,7 +2477,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2489,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2502,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2505,7 +2587,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2599,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2612,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardRecovery) GetEpoch() uint64 {
@@ -2581,7 +2663,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2675,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2688,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2640,7 +2722,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2734,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2747,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2695,7 +2777,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2789,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2802,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2763,7 +2845,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2857,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2870,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2909,14 +2991,19 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rhome_position\x18\b \x01(\rR\fhomePosition\x12'\n" +
 	"\x0fafter_timestamp\x18\t \x01(\x06R\x0eafterTimestamp\x128\n" +
 	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
-	"sealChange\"|\n" +
+	"sealChange\"\xb8\x01\n" +
 	"\n" +
 	"SealChange\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xa4\x04\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12:\n" +
+	"\tretention\x18\x05 \x01(\v2\x1c.tidemark.v1.RetentionChangeR\tretention\"\x88\x01\n" +
+	"\x0fRetentionChange\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12)\n" +
+	"\x10keep_nanoseconds\x18\x02 \x01(\x04R\x0fkeepNanoseconds\x12#\n" +
+	"\ris_shortening\x18\x03 \x01(\bR\fisShortening\"\xc1\x04\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2937,7 +3024,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0fis_cutoff_exact\x18\x11 \x01(\bR\risCutoffExact\x12\x1d\n" +
 	"\n" +
 	"lists_keys\x18\x14 \x01(\bR\tlistsKeys\x12 \n" +
-	"\tseal_name\x18\x1e \x01(\tH\x00R\bsealName\x88\x01\x01B\f\n" +
+	"\tseal_name\x18\x1e \x01(\tH\x00R\bsealName\x88\x01\x01\x12\x1b\n" +
+	"\tpolicy_id\x18( \x01(\tR\bpolicyIdB\f\n" +
 	"\n" +
 	"_seal_name\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
@@ -3132,7 +3220,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -3144,34 +3232,35 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*PurgeMatch)(nil),           // 7: tidemark.v1.PurgeMatch
 	(*WriteRequest)(nil),         // 8: tidemark.v1.WriteRequest
 	(*SealChange)(nil),           // 9: tidemark.v1.SealChange
-	(*PurgeOptions)(nil),         // 10: tidemark.v1.PurgeOptions
-	(*WriteResponse)(nil),        // 11: tidemark.v1.WriteResponse
-	(*Row)(nil),                  // 12: tidemark.v1.Row
-	(*GetRequest)(nil),           // 13: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 14: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),      // 15: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),     // 16: tidemark.v1.MultiGetResponse
-	(*GetUsageRequest)(nil),      // 17: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 18: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 19: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 20: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 21: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 22: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 23: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 24: tidemark.v1.Request
-	(*Response)(nil),             // 25: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 26: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 27: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 28: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 29: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 30: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 31: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 32: tidemark.v1.ShardDescriptor
-	(*ShardRecovery)(nil),        // 33: tidemark.v1.ShardRecovery
-	(*Route)(nil),                // 34: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 35: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 36: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 37: tidemark.v1.GetRoutesResponse
+	(*RetentionChange)(nil),      // 10: tidemark.v1.RetentionChange
+	(*PurgeOptions)(nil),         // 11: tidemark.v1.PurgeOptions
+	(*WriteResponse)(nil),        // 12: tidemark.v1.WriteResponse
+	(*Row)(nil),                  // 13: tidemark.v1.Row
+	(*GetRequest)(nil),           // 14: tidemark.v1.GetRequest
+	(*GetResponse)(nil),          // 15: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),      // 16: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 17: tidemark.v1.MultiGetResponse
+	(*GetUsageRequest)(nil),      // 18: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 19: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 20: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 21: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 22: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 23: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 24: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 25: tidemark.v1.Request
+	(*Response)(nil),             // 26: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 27: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 28: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 29: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 30: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 31: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 32: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 33: tidemark.v1.ShardDescriptor
+	(*ShardRecovery)(nil),        // 34: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 35: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 36: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 37: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 38: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	7,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
@@ -3179,65 +3268,67 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	5,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
 	2,  // 3: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
 	6,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
-	10, // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	11, // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
 	9,  // 6: tidemark.v1.WriteRequest.seal_change:type_name -> tidemark.v1.SealChange
 	2,  // 7: tidemark.v1.SealChange.span:type_name -> tidemark.v1.Span
-	4,  // 8: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
-	12, // 9: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	12, // 10: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 11: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 12: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	12, // 13: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 14: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 15: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 16: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	8,  // 17: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	13, // 18: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	19, // 19: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	22, // 20: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	26, // 21: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	15, // 22: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	17, // 23: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	30, // 24: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	11, // 25: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	14, // 26: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	21, // 27: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	23, // 28: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	27, // 29: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	18, // 30: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	34, // 31: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	24, // 32: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	25, // 33: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 34: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	34, // 35: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 36: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	31, // 37: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	33, // 38: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
-	32, // 39: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 40: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	34, // 41: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	35, // 42: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	8,  // 43: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	13, // 44: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	15, // 45: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	19, // 46: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	17, // 47: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	22, // 48: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	28, // 49: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	36, // 50: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	11, // 51: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	14, // 52: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	16, // 53: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	20, // 54: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	18, // 55: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	23, // 56: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	29, // 57: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	37, // 58: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	51, // [51:59] is the sub-list for method output_type
-	43, // [43:51] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	10, // 8: tidemark.v1.SealChange.retention:type_name -> tidemark.v1.RetentionChange
+	2,  // 9: tidemark.v1.RetentionChange.span:type_name -> tidemark.v1.Span
+	4,  // 10: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
+	13, // 11: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	13, // 12: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 13: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 14: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	13, // 15: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 16: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 17: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 18: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	8,  // 19: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	14, // 20: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	20, // 21: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	23, // 22: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	27, // 23: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	16, // 24: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	18, // 25: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	31, // 26: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	12, // 27: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	15, // 28: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	22, // 29: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	24, // 30: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	28, // 31: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	19, // 32: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	35, // 33: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	25, // 34: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	26, // 35: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 36: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	35, // 37: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 38: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	32, // 39: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	34, // 40: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	33, // 41: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 42: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	35, // 43: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	36, // 44: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	8,  // 45: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	14, // 46: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	16, // 47: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	20, // 48: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	18, // 49: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	23, // 50: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	29, // 51: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	37, // 52: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	12, // 53: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	15, // 54: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	17, // 55: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	21, // 56: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	19, // 57: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	24, // 58: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	30, // 59: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	38, // 60: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	53, // [53:61] is the sub-list for method output_type
+	45, // [45:53] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -3245,14 +3336,14 @@ func file_api_tidemarkpb_kv_proto_init() {
 	if File_api_tidemarkpb_kv_proto != nil {
 		return
 	}
-	file_api_tidemarkpb_kv_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_tidemarkpb_kv_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

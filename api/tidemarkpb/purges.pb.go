@@ -177,7 +177,9 @@ type Purge struct {
 	// Why it is not erased yet.
 	Delays []*ErasureDelay `protobuf:"bytes,10,rep,name=delays,proto3" json:"delays,omitempty"`
 	// Opaque. They identify the last recovery of each of the purge's shards before it committed.
-	RecoveryIds   []uint64 `protobuf:"fixed64,11,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
+	RecoveryIds []uint64 `protobuf:"fixed64,11,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
+	// Set if a retention policy has made the purge.
+	PolicyId      string `protobuf:"bytes,40,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Purge) GetRecoveryIds() []uint64 {
 		return x.RecoveryIds
 	}
 	return nil
+}
+
+func (x *Purge) GetPolicyId() string {
+	if x != nil {
+		return x.PolicyId
+	}
+	return ""
 }
 
 type ErasureDelay struct {
@@ -1229,7 +1238,7 @@ func (x *ScanVersionsResponse) GetNextRequest() *ScanVersionsRequest {
 
 type GetFenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The spans of a change of seals, or of a purge with a seal. Empty for every other change.
+	// The spans of a change of seals or of retention, or of a purge with a seal. Empty for every other change.
 	SealSpans     []*Span `protobuf:"bytes,1,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1859,7 +1868,7 @@ var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xa4\x03\n" +
+	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xc1\x03\n" +
 	"\x05Purge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1873,7 +1882,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10erased_timestamp\x18\t \x01(\x06R\x0ferasedTimestamp\x121\n" +
 	"\x06delays\x18\n" +
 	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\x12!\n" +
-	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\"\x99\x01\n" +
+	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\x12\x1b\n" +
+	"\tpolicy_id\x18( \x01(\tR\bpolicyId\"\x99\x01\n" +
 	"\fErasureDelay\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +

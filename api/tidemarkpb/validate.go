@@ -240,6 +240,8 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return NewInvalidError("purge.keeps_claim is set, but needs purge.name and excludes purge.seal")
 	case request.Purge != nil && request.Purge.SealName != nil:
 		return NewInvalidError("purge.seal_name is set, but a seal takes its name from purge.name")
+	case request.Purge.GetPolicyId() != "":
+		return NewInvalidError("purge.policy_id is set, but only nodes may set it; call SetRetention")
 	case request.Purge.GetReleasesClaim() && !request.Purge.ClaimsOnly:
 		return NewInvalidError("purge.releases_claim is set, but needs purge.claims_only")
 	case len(argument) > MaxPurgeNameBytes:

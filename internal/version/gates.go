@@ -23,6 +23,8 @@ const (
 	StrictClientFields Gate = 2
 	// ShardMerges lets adjacent shards merge.
 	ShardMerges Gate = 2
+	// RetentionPolicies lets shards store retention policies, and remove rows by them.
+	RetentionPolicies Gate = 3
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.
@@ -33,6 +35,11 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.boundary":          ShardMerges,
 	"tidemark.shard.v1.Split.boundary":             ShardMerges,
 	"tidemark.v1.ShardDescriptor.merge_generation": ShardMerges,
+
+	"tidemark.v1.SealChange.retention":            RetentionPolicies,
+	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,
+	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
+	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's

@@ -82,6 +82,10 @@ type ShardRequest struct {
 	LogRequestPolicy *shardpb.RequestPolicy `protobuf:"bytes,80,opt,name=log_request_policy,json=logRequestPolicy,proto3" json:"log_request_policy,omitempty"`
 	// Return the shard's request policy, with its requested GC threshold as the timestamp.
 	ReadRequestPolicy bool `protobuf:"varint,81,opt,name=read_request_policy,json=readRequestPolicy,proto3" json:"read_request_policy,omitempty"`
+	// Return the first retention policies that overlap the query's span, which starts at key.
+	ListRetention *RetentionQuery `protobuf:"bytes,170,opt,name=list_retention,json=listRetention,proto3" json:"list_retention,omitempty"`
+	// Fail if this change of retention would. Otherwise report whether it shortens the retention of a key of the shard.
+	CheckRetention *tidemarkpb.SealChange `protobuf:"bytes,171,opt,name=check_retention,json=checkRetention,proto3" json:"check_retention,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -330,6 +334,20 @@ func (x *ShardRequest) GetReadRequestPolicy() bool {
 	return false
 }
 
+func (x *ShardRequest) GetListRetention() *RetentionQuery {
+	if x != nil {
+		return x.ListRetention
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetCheckRetention() *tidemarkpb.SealChange {
+	if x != nil {
+		return x.CheckRetention
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -406,6 +424,123 @@ func (x *ChangeQuery) GetThrough() uint64 {
 	return 0
 }
 
+// RetentionQuery matches the policies that overlap span.
+type RetentionQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// If set, only the policies that sort after this span.
+	After         *tidemarkpb.Span `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionQuery) Reset() {
+	*x = RetentionQuery{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionQuery) ProtoMessage() {}
+
+func (x *RetentionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionQuery.ProtoReflect.Descriptor instead.
+func (*RetentionQuery) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetentionQuery) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *RetentionQuery) GetAfter() *tidemarkpb.Span {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// RetentionEffect is what a change of retention does to one shard.
+type RetentionEffect struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IsShortening bool                   `protobuf:"varint,1,opt,name=is_shortening,json=isShortening,proto3" json:"is_shortening,omitempty"`
+	// The retention of the span's keys afterwards. Zero means forever.
+	KeepNanoseconds uint64 `protobuf:"varint,2,opt,name=keep_nanoseconds,json=keepNanoseconds,proto3" json:"keep_nanoseconds,omitempty"`
+	// That of the span's present policy, or empty.
+	PolicyId      string `protobuf:"bytes,3,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionEffect) Reset() {
+	*x = RetentionEffect{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionEffect) ProtoMessage() {}
+
+func (x *RetentionEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionEffect.ProtoReflect.Descriptor instead.
+func (*RetentionEffect) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetentionEffect) GetIsShortening() bool {
+	if x != nil {
+		return x.IsShortening
+	}
+	return false
+}
+
+func (x *RetentionEffect) GetKeepNanoseconds() uint64 {
+	if x != nil {
+		return x.KeepNanoseconds
+	}
+	return 0
+}
+
+func (x *RetentionEffect) GetPolicyId() string {
+	if x != nil {
+		return x.PolicyId
+	}
+	return ""
+}
+
 // PreparedPutQuery matches the puts in spans that were prepared at or below through.
 type PreparedPutQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +552,7 @@ type PreparedPutQuery struct {
 
 func (x *PreparedPutQuery) Reset() {
 	*x = PreparedPutQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +564,7 @@ func (x *PreparedPutQuery) String() string {
 func (*PreparedPutQuery) ProtoMessage() {}
 
 func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +577,7 @@ func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedPutQuery.ProtoReflect.Descriptor instead.
 func (*PreparedPutQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PreparedPutQuery) GetSpans() []*tidemarkpb.Span {
@@ -474,7 +609,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +621,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +634,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
@@ -545,7 +680,7 @@ type SealPriority struct {
 
 func (x *SealPriority) Reset() {
 	*x = SealPriority{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +692,7 @@ func (x *SealPriority) String() string {
 func (*SealPriority) ProtoMessage() {}
 
 func (x *SealPriority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +705,7 @@ func (x *SealPriority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPriority.ProtoReflect.Descriptor instead.
 func (*SealPriority) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealPriority) GetOperationHash() uint32 {
@@ -613,7 +748,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +760,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +773,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -679,13 +814,17 @@ type ShardResponse struct {
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For list_retention. If has_more_policies is set, the shard has further ones.
+	Policies        []*tidemarkpb.RetentionPolicy `protobuf:"bytes,170,rep,name=policies,proto3" json:"policies,omitempty"`
+	HasMorePolicies bool                          `protobuf:"varint,171,opt,name=has_more_policies,json=hasMorePolicies,proto3" json:"has_more_policies,omitempty"`
+	RetentionEffect *RetentionEffect              `protobuf:"bytes,172,opt,name=retention_effect,json=retentionEffect,proto3" json:"retention_effect,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +836,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +849,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -818,6 +957,27 @@ func (x *ShardResponse) GetRequestPolicy() *shardpb.RequestPolicy {
 	return nil
 }
 
+func (x *ShardResponse) GetPolicies() []*tidemarkpb.RetentionPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *ShardResponse) GetHasMorePolicies() bool {
+	if x != nil {
+		return x.HasMorePolicies
+	}
+	return false
+}
+
+func (x *ShardResponse) GetRetentionEffect() *RetentionEffect {
+	if x != nil {
+		return x.RetentionEffect
+	}
+	return nil
+}
+
 type CommittedWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -828,7 +988,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1000,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1013,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -882,7 +1042,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1054,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1067,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -934,7 +1094,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1106,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1119,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -987,7 +1147,7 @@ type FloorRequest struct {
 
 func (x *FloorRequest) Reset() {
 	*x = FloorRequest{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1159,7 @@ func (x *FloorRequest) String() string {
 func (*FloorRequest) ProtoMessage() {}
 
 func (x *FloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1172,7 @@ func (x *FloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorRequest.ProtoReflect.Descriptor instead.
 func (*FloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FloorRequest) GetFloor() uint64 {
@@ -1065,7 +1225,7 @@ type FloorResponse struct {
 
 func (x *FloorResponse) Reset() {
 	*x = FloorResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1237,7 @@ func (x *FloorResponse) String() string {
 func (*FloorResponse) ProtoMessage() {}
 
 func (x *FloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1250,7 @@ func (x *FloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorResponse.ProtoReflect.Descriptor instead.
 func (*FloorResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FloorResponse) GetChecksums() []uint64 {
@@ -1133,7 +1293,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1305,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1318,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -1186,7 +1346,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xed\f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x81\x0e\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1222,13 +1382,22 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12,\n" +
 	"\x04load\x18Z \x01(\v2\x18.tidemark.v1.LoadRequestR\x04load\x12N\n" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
-	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12\x1c\n" +
+	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12O\n" +
+	"\x0elist_retention\x18\xaa\x01 \x01(\v2'.tidemark.coordinator.v1.RetentionQueryR\rlistRetention\x12A\n" +
+	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relayJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\vChangeQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x06R\athrough\"U\n" +
+	"\athrough\x18\x03 \x01(\x06R\athrough\"`\n" +
+	"\x0eRetentionQuery\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
+	"\x05after\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x05after\"~\n" +
+	"\x0fRetentionEffect\x12#\n" +
+	"\ris_shortening\x18\x01 \x01(\bR\fisShortening\x12)\n" +
+	"\x10keep_nanoseconds\x18\x02 \x01(\x04R\x0fkeepNanoseconds\x12\x1b\n" +
+	"\tpolicy_id\x18\x03 \x01(\tR\bpolicyId\"U\n" +
 	"\x10PreparedPutQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\"\xb5\x01\n" +
@@ -1247,7 +1416,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xda\x05\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x98\a\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1265,7 +1434,10 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12-\n" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
-	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicyJ\x04\b\x14\x10\x15J\x04\bF\x10G\"c\n" +
+	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x129\n" +
+	"\bpolicies\x18\xaa\x01 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12+\n" +
+	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
+	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffectJ\x04\b\x14\x10\x15J\x04\bF\x10G\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
@@ -1304,78 +1476,87 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
-	(*PreparedPutQuery)(nil),                // 2: tidemark.coordinator.v1.PreparedPutQuery
-	(*ResultQuery)(nil),                     // 3: tidemark.coordinator.v1.ResultQuery
-	(*SealPriority)(nil),                    // 4: tidemark.coordinator.v1.SealPriority
-	(*Relay)(nil),                           // 5: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),                   // 6: tidemark.coordinator.v1.ShardResponse
-	(*CommittedWrite)(nil),                  // 7: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 8: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 9: tidemark.coordinator.v1.VoterResponses
-	(*FloorRequest)(nil),                    // 10: tidemark.coordinator.v1.FloorRequest
-	(*FloorResponse)(nil),                   // 11: tidemark.coordinator.v1.FloorResponse
-	(*Probe)(nil),                           // 12: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 13: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 14: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 15: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 16: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 17: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 18: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 19: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 20: tidemark.shard.v1.RequestPolicy
-	(*tidemarkpb.SealChange)(nil),           // 21: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 22: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 23: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 24: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 25: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 26: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 27: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 28: tidemark.v1.LoadResponse
+	(*RetentionQuery)(nil),                  // 2: tidemark.coordinator.v1.RetentionQuery
+	(*RetentionEffect)(nil),                 // 3: tidemark.coordinator.v1.RetentionEffect
+	(*PreparedPutQuery)(nil),                // 4: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),                     // 5: tidemark.coordinator.v1.ResultQuery
+	(*SealPriority)(nil),                    // 6: tidemark.coordinator.v1.SealPriority
+	(*Relay)(nil),                           // 7: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 8: tidemark.coordinator.v1.ShardResponse
+	(*CommittedWrite)(nil),                  // 9: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 10: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 11: tidemark.coordinator.v1.VoterResponses
+	(*FloorRequest)(nil),                    // 12: tidemark.coordinator.v1.FloorRequest
+	(*FloorResponse)(nil),                   // 13: tidemark.coordinator.v1.FloorResponse
+	(*Probe)(nil),                           // 14: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 15: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 16: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 17: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 18: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 19: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 20: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 21: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 22: tidemark.shard.v1.RequestPolicy
+	(*tidemarkpb.SealChange)(nil),           // 23: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 24: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 25: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 26: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 27: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 28: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 29: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 30: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 31: tidemark.v1.RetentionPolicy
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	13, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	14, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	15, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	16, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
 	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
-	15, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	3,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
-	2,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	16, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	17, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	4,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	4,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	18, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
-	7,  // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	19, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	20, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	5,  // 14: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	16, // 15: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
-	16, // 16: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	15, // 17: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	21, // 18: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	16, // 19: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	22, // 20: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	23, // 21: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	24, // 22: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	25, // 23: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	26, // 24: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	27, // 25: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	18, // 26: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	28, // 27: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	20, // 28: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	15, // 29: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 30: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	6,  // 31: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	16, // 32: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	23, // 33: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	5,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	4,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
+	18, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	19, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	6,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	6,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	20, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	9,  // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	21, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	22, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	2,  // 14: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
+	23, // 15: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
+	7,  // 16: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	18, // 17: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	18, // 18: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	18, // 19: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	18, // 20: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	17, // 21: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	23, // 22: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	18, // 23: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	24, // 24: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	25, // 25: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	26, // 26: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	27, // 27: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	28, // 28: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	29, // 29: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	20, // 30: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	30, // 31: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	22, // 32: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	31, // 33: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	3,  // 34: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	17, // 35: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 36: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	8,  // 37: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	18, // 38: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	25, // 39: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -1389,7 +1570,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
