@@ -120,12 +120,11 @@ func (system *faultyFS) SyncDirectory(directory string) error {
 }
 
 func (system *faultyFS) GetDiskUsage(directory string) (env.DiskUsage, error) {
-	capacityBytes := system.faults.CapacityBytes.Load()
-	if capacityBytes == 0 {
-		return system.FS.GetDiskUsage(directory)
+	usage, err := system.FS.GetDiskUsage(directory)
+	if capacityBytes := system.faults.CapacityBytes.Load(); capacityBytes > 0 {
+		usage.TotalBytes, usage.AvailableBytes = uint64(capacityBytes), uint64(max(0, capacityBytes-measureDirectory(system.dataDirectory)))
 	}
-	availableBytes := max(0, capacityBytes-measureDirectory(system.dataDirectory))
-	return env.DiskUsage{TotalBytes: uint64(capacityBytes), AvailableBytes: uint64(availableBytes)}, nil
+	return usage, err
 }
 
 // measureDirectory returns the total size of the files under directory, skipping those that vanish.

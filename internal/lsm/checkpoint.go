@@ -86,7 +86,7 @@ func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*t
 	engine := checkpoint.tree.engine
 	builder := &tableBuilder{ // The unfinished table lowers the watermarks of its span.
 		engine: engine, span: span.Intersect(base.span), gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold,
-		pace: checkpoint.tree.paceFlush,
+		pace: checkpoint.tree.paceFlush, isFlush: true,
 	}
 	for _, buffer := range checkpoint.buffers {
 		builder.expectedBytes += buffer.rawBytes / 2

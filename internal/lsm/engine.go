@@ -69,6 +69,8 @@ type Options struct {
 	Random *rand.Rand
 	// PaceFlush and PaceCompaction run after each large write of such a task, and may block.
 	PaceFlush, PaceCompaction func(byteCount int)
+	// CheckTableWrite, if set, runs before each write to a table, and may refuse it with syscall.ENOSPC.
+	CheckTableWrite func(byteCount int, isFlush bool) error
 	// InspectMetadata lets a tree with a low GC threshold lower only the watermarks of its own keys.
 	InspectMetadata manifest.MetadataInspector
 }

@@ -20,6 +20,7 @@ type tableBuilder struct {
 	// isLongLived is set if the table is unlikely to be rewritten soon.
 	isLongLived       bool
 	bypassesPageCache bool
+	isFlush           bool
 	// pace may be nil.
 	pace func(byteCount int)
 
@@ -83,7 +84,7 @@ func (builder *tableBuilder) addRevisedEntry(revision *revisionBuilder, cursor *
 		if err != nil {
 			return err
 		}
-		revision.writer.AfterWrite = builder.pace
+		revision.writer.CheckWrite, revision.writer.AfterWrite = builder.checkWrite, builder.pace
 	}
 	return revision.writer.AddFromSource(cursor, entry)
 }
@@ -110,6 +111,14 @@ func (builder *tableBuilder) createTable() (err error) {
 		return err
 	}
 	builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
+	builder.writer.CheckWrite = builder.checkWrite
+	return nil
+}
+
+func (builder *tableBuilder) checkWrite(byteCount int) error {
+	if check := builder.engine.options.CheckTableWrite; check != nil {
+		return check(byteCount, builder.isFlush)
+	}
 	return nil
 }
 

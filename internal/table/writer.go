@@ -51,6 +51,8 @@ type Writer struct {
 	// filterRecords is the index block of the filter blocks.
 	filterRecords []byte
 
+	// CheckWrite, if set, runs before each write to the file. Its error fails the table.
+	CheckWrite func(byteCount int) error
 	// AfterWrite, if set, runs after each large write to the file, and may block.
 	AfterWrite func(byteCount int)
 	// BypassesPageCache removes all but the end of the file from the page cache, as it reaches the disk.
@@ -191,6 +193,9 @@ func (writer *Writer) writePending() {
 	count := len(writer.pending)
 	if count >= writeBufferBytes {
 		count -= count % writeBufferBytes
+	}
+	if writer.err == nil && writer.CheckWrite != nil {
+		writer.recordError(writer.CheckWrite(count))
 	}
 	if writer.err == nil {
 		_, err := writer.file.WriteAt(writer.pending[:count], writer.writtenBytes)

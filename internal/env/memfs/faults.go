@@ -141,7 +141,7 @@ func (system *FS) Clone() *FS {
 	}
 	clone := New(system.random)
 	clone.directories = maps.Clone(system.directories)
-	clone.capacityBytes = system.capacityBytes
+	clone.capacityBytes, clone.ballastBytes = system.capacityBytes, maps.Clone(system.ballastBytes)
 	for name, node := range system.names {
 		clone.names[name] = cloneInode(node)
 	}

@@ -31,6 +31,8 @@ type FS struct {
 	// epoch increases when open handles become invalid.
 	epoch         int
 	capacityBytes int64
+	// ballastBytes has the size of each directory's ballast, which has no name or contents here.
+	ballastBytes  map[string]int64
 	injector      Injector
 	mutationCount int
 	// firstFailingMutation is the mutationCount from which mutations fail, or negative.
@@ -68,6 +70,7 @@ func New(random *rand.Rand) *FS {
 		directories:          map[string]bool{".": true, "/": true},
 		names:                map[string]*inode{},
 		durableNames:         map[string]*inode{},
+		ballastBytes:         map[string]int64{},
 		capacityBytes:        DefaultCapacityBytes,
 		firstFailingMutation: -1,
 	}
@@ -209,17 +212,33 @@ func (system *FS) SyncDirectory(directory string) error {
 }
 
 // GetDiskUsage implements env.FS.
-func (system *FS) GetDiskUsage(string) (env.DiskUsage, error) {
+func (system *FS) GetDiskUsage(directory string) (env.DiskUsage, error) {
 	system.mutex.Lock()
 	defer system.mutex.Unlock()
 	return env.DiskUsage{
 		TotalBytes:     uint64(system.capacityBytes),
 		AvailableBytes: uint64(max(system.capacityBytes-system.getUsedBytes(), 0)),
+		BallastBytes:   uint64(system.ballastBytes[path.Clean(directory)]),
 	}, nil
+}
+
+// ResizeBallast implements env.FS. It is atomic and durable, and no injected fault affects it.
+func (system *FS) ResizeBallast(directory string, size int64) error {
+	system.mutex.Lock()
+	defer system.mutex.Unlock()
+	directory = path.Clean(directory)
+	if err := system.checkGrowth(size - system.ballastBytes[directory]); err != nil {
+		return err
+	}
+	system.ballastBytes[directory] = size
+	return nil
 }
 
 func (system *FS) getUsedBytes() int64 {
 	var usedBytes int64
+	for _, size := range system.ballastBytes {
+		usedBytes += size
+	}
 	for _, node := range system.names {
 		usedBytes += int64(len(node.data) - pageBytes*len(node.freedPages))
 	}
@@ -228,7 +247,10 @@ func (system *FS) getUsedBytes() int64 {
 
 // checkCapacity returns ENOSPC if node cannot grow to size.
 func (system *FS) checkCapacity(node *inode, size int64) error {
-	growth := size - int64(len(node.data))
+	return system.checkGrowth(size - int64(len(node.data)))
+}
+
+func (system *FS) checkGrowth(growth int64) error {
 	if growth > 0 && system.capacityBytes != DefaultCapacityBytes && system.getUsedBytes()+growth > system.capacityBytes {
 		return syscall.ENOSPC
 	}

@@ -90,15 +90,6 @@ func (fileSystem) SyncDirectory(directory string) error {
 	return errors.Join(handle.Sync(), handle.Close())
 }
 
-func (fileSystem) GetDiskUsage(directory string) (env.DiskUsage, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return env.DiskUsage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
-	}
-	blockBytes := uint64(status.Frsize) // The unit of the block counts. Bsize is the preferred I/O size.
-	return env.DiskUsage{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes}, nil
-}
-
 type file struct{ *os.File }
 
 func openFile(path string, flags int) (env.File, error) {

@@ -14,7 +14,7 @@ import (
 // its bare mount point. No file may be created there, and none counts as missing or as removed.
 type FS struct {
 	env.FS
-	ownerFileName string
+	dataDirectory, ownerFileName string
 	// isOwnerRequired is set once the owner files exist.
 	isOwnerRequired atomic.Bool
 	// operations omits those on the log's open files, which the log measures itself.
@@ -22,7 +22,9 @@ type FS struct {
 }
 
 // NewFS wraps layout.FS.
-func NewFS(layout Layout) *FS { return &FS{FS: layout.FS, ownerFileName: layout.getOwnerFileName()} }
+func NewFS(layout Layout) *FS {
+	return &FS{FS: layout.FS, dataDirectory: layout.DataDirectory, ownerFileName: layout.getOwnerFileName()}
+}
 
 // RequireOwnerFiles starts the checks for a detached volume. Call it once the owner files exist.
 func (system *FS) RequireOwnerFiles() { system.isOwnerRequired.Store(true) }
@@ -109,4 +111,14 @@ func (system *FS) SyncDirectory(directory string) error {
 func (system *FS) GetDiskUsage(directory string) (env.DiskUsage, error) {
 	defer system.StartOperation().FinishOperation()
 	return system.FS.GetDiskUsage(directory)
+}
+
+// ResizeBallast implements env.FS.
+func (system *FS) ResizeBallast(directory string, size int64) error {
+	if size > 0 && directory != system.dataDirectory {
+		if err := system.checkOwnerFile(directory); err != nil {
+			return err
+		}
+	}
+	return system.FS.ResizeBallast(directory, size)
 }
