@@ -1,0 +1,117 @@
+package repository
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/rowblock"
+)
+
+// indexPrefixBytes is the size of the first read of a data file, which usually includes its index.
+const indexPrefixBytes = 32 << 10
+
+// FileBuilder encodes a data file in memory. The zero value has no pieces.
+type FileBuilder struct {
+	pieces []*backuppb.Piece
+	// payload has the finished blocks, of which those from pieceOffset on belong to the unfinished piece, as block does.
+	payload, block []byte
+	pieceOffset    int
+	err            error
+}
+
+// Reset removes the pieces and records, and keeps their memory.
+func (builder *FileBuilder) Reset() {
+	*builder = FileBuilder{payload: builder.payload[:0], block: builder.block[:0]}
+}
+
+// AddRecord copies record into the unfinished piece. A piece of changes may have any order, and repetitions. A piece of a base has
+// its range deletes first, and then its versions by key and newest first.
+func (builder *FileBuilder) AddRecord(record *rowblock.Record) {
+	builder.block = rowblock.AppendRecord(builder.block, record)
+	if len(builder.block) >= blockBytes {
+		builder.finishBlock()
+	}
+}
+
+func (builder *FileBuilder) finishBlock() {
+	if len(builder.block) > 0 && builder.err == nil {
+		builder.payload, builder.err = appendBlock(builder.payload, builder.block)
+	}
+	builder.block = builder.block[:0]
+}
+
+// FinishPiece makes a piece of the records since the last call, even if there are none. See backuppb.Piece.
+func (builder *FileBuilder) FinishPiece(span keyspan.Span, start, end hlc.Timestamp) {
+	builder.finishBlock()
+	blocks := builder.payload[builder.pieceOffset:]
+	builder.pieces = append(builder.pieces, &backuppb.Piece{
+		Span: pb.NewSpan(span), StartTimestamp: uint64(start), EndTimestamp: uint64(end),
+		Offset: uint64(builder.pieceOffset), ByteCount: uint64(len(blocks)), Checksum: xxhash.Sum64(blocks),
+	})
+	builder.pieceOffset = len(builder.payload)
+}
+
+// DiscardPiece removes the records since the last FinishPiece.
+func (builder *FileBuilder) DiscardPiece() {
+	builder.payload, builder.block = builder.payload[:builder.pieceOffset], builder.block[:0]
+}
+
+// GetByteCount returns about the size of the file.
+func (builder *FileBuilder) GetByteCount() int { return len(builder.payload) + len(builder.block) }
+
+// WriteDataFile stores the finished pieces of builder. Every call for one sequence of a stream must have the same arguments.
+// A change file is published once it exists, and a base by a segment.
+func (repository *Repository) WriteDataFile(name FileName, builder *FileBuilder) error {
+	data, err := encodeFile(repository.GetID(), name.getPath(), &backuppb.FileIndex{Pieces: builder.pieces}, builder.payload)
+	if err != nil || builder.err != nil {
+		return cmp.Or(err, builder.err)
+	}
+	return repository.store.ReplaceFile(name.getPath(), data)
+}
+
+// DataFile is a file whose index has been read. It is immutable.
+type DataFile struct {
+	Name       FileName
+	Pieces     []*backuppb.Piece
+	repository *Repository
+	// prefix has the first bytes of the file.
+	prefix        []byte
+	payloadOffset int
+}
+
+// OpenDataFile reads the index of a file and, if needsAllPieces is set, the rest with the same request.
+func (repository *Repository) OpenDataFile(name FileName, needsAllPieces bool) (*DataFile, error) {
+	index, minBytes := new(backuppb.FileIndex), indexPrefixBytes
+	if needsAllPieces {
+		minBytes = objectstore.Unlimited
+	}
+	prefix, payloadOffset, err := repository.readPrefix(name.getPath(), minBytes, index)
+	return &DataFile{Name: name, Pieces: index.Pieces, repository: repository, prefix: prefix, payloadOffset: payloadOffset}, err
+}
+
+// ReadPiece returns the verified blocks of piece, for CutBlock.
+func (file *DataFile) ReadPiece(piece *backuppb.Piece) (blocks []byte, err error) {
+	offset, byteCount := file.payloadOffset+int(piece.Offset), int(piece.ByteCount)
+	if offset+byteCount <= len(file.prefix) {
+		blocks = file.prefix[offset : offset+byteCount]
+	} else if byteCount > 0 {
+		blocks, err = file.repository.readRange(file.Name.getPath(), offset, byteCount)
+	}
+	if actual := xxhash.Sum64(blocks); err == nil && actual != piece.Checksum {
+		err = newInvalidError(file.Name.getPath(), fmt.Errorf("%d bytes at offset %d are corrupt or truncated: expected checksum %#x, actual %#x",
+			byteCount, offset, piece.Checksum, actual))
+	}
+	return blocks, err
+}
+
+// VisitRecords passes the records in the result of ReadPiece to visit, which must not retain their keys and values.
+func VisitRecords(blocks []byte, visit func(*rowblock.Record)) error {
+	return visitBlocks(blocks, func(block []byte) error { return rowblock.VisitRecords(block, visit) })
+}

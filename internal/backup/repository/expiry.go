@@ -1,0 +1,104 @@
+package repository
+
+import (
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// ExpiredFiles are the data files with a timestamp at or below a cutoff.
+type ExpiredFiles struct {
+	// Expiries removes them from the catalog.
+	Expiries []*backuppb.StreamExpiry
+	// LowestRemaining is at or below the timestamp of every other file of the examined streams, or MaxTimestamp.
+	LowestRemaining hlc.Timestamp
+	// emptiedPaths are the directories that have no other file.
+	paths, emptiedPaths []string
+}
+
+// FindExpiredFiles examines streams, which are a result of ListStreams.
+func (repository *Repository) FindExpiredFiles(streams []Stream, cutoff hlc.Timestamp) (*ExpiredFiles, error) {
+	parts := make([]ExpiredFiles, len(streams))
+	err := repository.store.RunConcurrently(len(streams), func(index int) error {
+		parts[index].LowestRemaining = streams[index].GetTimestamp()
+		if parts[index].LowestRemaining > cutoff {
+			return nil
+		}
+		return repository.examineStream(streams[index], cutoff, &parts[index])
+	})
+	expired := &ExpiredFiles{LowestRemaining: hlc.MaxTimestamp}
+	for _, part := range parts {
+		expired.Expiries, expired.paths = append(expired.Expiries, part.Expiries...), append(expired.paths, part.paths...)
+		expired.emptiedPaths = append(expired.emptiedPaths, part.emptiedPaths...)
+		expired.LowestRemaining = min(expired.LowestRemaining, part.LowestRemaining)
+	}
+	return expired, err
+}
+
+func (repository *Repository) examineStream(stream Stream, cutoff hlc.Timestamp, expired *ExpiredFiles) error {
+	var last FileName
+	expired.LowestRemaining = hlc.MaxTimestamp
+	for after := ""; expired.LowestRemaining == hlc.MaxTimestamp; {
+		names, err := repository.store.ListDirectory(stream.getPath(), after, pageLength)
+		if err != nil {
+			return err
+		} else if len(names) == 0 {
+			expired.emptiedPaths = []string{stream.getPath()}
+			break
+		}
+		for _, after = range names {
+			if name := parseFileName(stream, after); name.Timestamp > cutoff {
+				expired.LowestRemaining = min(expired.LowestRemaining, name.Timestamp)
+			} else {
+				last, expired.paths = name, append(expired.paths, path.Join(stream.getPath(), after))
+			}
+		}
+	}
+	expiry := &backuppb.StreamExpiry{Stream: string(stream), Sequence: last.Sequence}
+	switch {
+	case stream.IsBase():
+		expiry.Sequence = objectstore.Unlimited
+	case last.Sequence == 0:
+		return nil
+	default: // If the file is damaged, the catalog overstates the coverage, and a restore fails at the missing piece.
+		file, err := repository.OpenDataFile(last, false)
+		if err != nil && !errors.Is(err, ErrInvalid) {
+			return err
+		}
+		for _, piece := range file.Pieces {
+			expiry.EndTimestamp = max(expiry.EndTimestamp, piece.EndTimestamp)
+		}
+	}
+	expired.Expiries = []*backuppb.StreamExpiry{expiry}
+	return nil
+}
+
+// RemoveExpiredFiles is called after a segment has had expired.Expiries.
+func (repository *Repository) RemoveExpiredFiles(expired *ExpiredFiles) error {
+	store := repository.store
+	err := store.RunConcurrently(len(expired.paths), func(index int) error { return store.RemoveFile(expired.paths[index]) })
+	return errors.Join(err, store.RunConcurrently(len(expired.emptiedPaths), func(index int) error {
+		_ = store.RemoveFile(expired.emptiedPaths[index]) // This fails if the stream has got another file.
+		return nil
+	}))
+}
+
+// RemoveStreams removes streams that no segment has published, or can still publish.
+func (repository *Repository) RemoveStreams(streams []Stream) error {
+	return repository.store.RunConcurrently(len(streams), func(index int) error {
+		return repository.store.RemoveDirectory(streams[index].getPath())
+	})
+}
+
+// SelectUnpublishedBases returns those of streams that hold a base and are not in the catalog.
+func (ledger *Ledger) SelectUnpublishedBases(streams []Stream) []Stream {
+	isPublished := map[Stream]bool{}
+	for _, run := range ledger.State.Catalog.Runs {
+		isPublished[Stream(run.Stream)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(streams), func(stream Stream) bool { return !stream.IsBase() || isPublished[stream] })
+}

@@ -1,0 +1,254 @@
+package repository
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/sealset"
+)
+
+// maxUnfiledBytes is the size at which the receipts of recent segments move to a file.
+const maxUnfiledBytes = 4 << 20
+
+// ErrConflict matches the error of a call during which another writer has changed the ledger.
+var ErrConflict = errors.New("another writer has changed the ledger")
+
+// Ledger is the result of a repository's segments up to one sequence. Its methods must not overlap.
+type Ledger struct {
+	*Repository
+	// State has no seals. Its messages are immutable.
+	State *backuppb.Checkpoint
+	Seals *sealset.Set
+	// checkpointSequence is that of the newest known checkpoint, or zero.
+	checkpointSequence uint64
+}
+
+// LoadLedger returns a ledger that includes every append that succeeded before the call.
+func (repository *Repository) LoadLedger() (*Ledger, error) {
+	head := new(backuppb.Head)
+	headError := repository.readMessage(headName, head)
+	if headError != nil && !errors.Is(headError, fs.ErrNotExist) {
+		return nil, headError
+	}
+	first, err := repository.findCheckpoint()
+	if err != nil {
+		return nil, err
+	}
+	summary := &backuppb.Summary{WriterClusterId: repository.marker.FirstWriterClusterId}
+	state := &backuppb.Checkpoint{Summary: summary, Catalog: new(backuppb.Catalog)}
+	ledger := &Ledger{Repository: repository, State: state, checkpointSequence: first}
+	readError := ledger.readSegments(head.Sequence)
+	// A later checkpoint lets its writer remove these files, and a delayed writer create other ones with their names.
+	if last, err := repository.findCheckpoint(); err != nil {
+		return nil, err
+	} else if last != first {
+		return nil, ErrConflict
+	}
+	if readError == nil && ledger.State.Sequence > 0 {
+		readError = headError
+	}
+	return ledger, readError
+}
+
+func (repository *Repository) findCheckpoint() (sequence uint64, _ error) {
+	names, err := repository.store.ListDirectory(checkpointDirectory, "", objectstore.Unlimited)
+	for _, name := range names {
+		if len(name) == sequenceDigitCount {
+			sequence = max(sequence, parseSequence(name))
+		}
+	}
+	return sequence, err
+}
+
+func (ledger *Ledger) readSegments(minSequence uint64) error {
+	if ledger.checkpointSequence > 0 {
+		if err := ledger.readMessage(path.Join(checkpointDirectory, formatSequence(ledger.checkpointSequence)), ledger.State); err != nil {
+			return err
+		}
+		ledger.Seals, ledger.State.Seals = AddSeals(nil, ledger.State.Seals), nil
+	}
+	for {
+		segment := new(backuppb.Segment)
+		err := ledger.readMessage(path.Join(segmentDirectory, formatSequence(ledger.State.Sequence+1)), segment)
+		if errors.Is(err, fs.ErrNotExist) && ledger.State.Sequence >= minSequence {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		ledger.applySegment(segment)
+	}
+}
+
+func (ledger *Ledger) applySegment(segment *backuppb.Segment) {
+	state := ledger.State
+	state.Sequence, state.Summary, state.Receipts = state.Sequence+1, segment.Summary, append(state.Receipts, segment.Receipts...)
+	if segment.ReceiptFile != nil {
+		state.ReceiptFiles, state.Receipts = append(state.ReceiptFiles, segment.ReceiptFile), nil
+	}
+	state.ReceiptFiles = slices.DeleteFunc(state.ReceiptFiles, func(file *backuppb.ReceiptFile) bool {
+		return file.HighestCommitTimestamp <= segment.RemovedReceiptsThrough
+	})
+	ledger.Seals = AddSeals(ledger.Seals.RemoveSpans(pb.ConvertSpans(segment.ResealedSpans)), segment.Seals)
+	state.Settings, state.Catalog = cmp.Or(segment.Settings, state.Settings), cmp.Or(segment.Catalog, state.Catalog)
+	for _, mark := range segment.Marks {
+		index, isFound := ledger.findMarkIndex(mark.PurgeId)
+		if isFound {
+			state.Marks[index] = mark
+		} else {
+			state.Marks = slices.Insert(state.Marks, index, mark)
+		}
+	}
+	state.Catalog.Runs = append(state.Catalog.Runs, segment.Bases...)
+	ledger.applyExpiries(segment.Expiries)
+}
+
+func (ledger *Ledger) findMarkIndex(purgeID string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(ledger.State.Marks, purgeID, func(mark *backuppb.PurgeMark, id string) int {
+		return strings.Compare(mark.PurgeId, id)
+	})
+}
+
+// GetMarkedState returns the state in the mark of a purge, or zero if it has none.
+func (ledger *Ledger) GetMarkedState(purgeID string) pb.PurgeState {
+	if index, isFound := ledger.findMarkIndex(purgeID); isFound {
+		return ledger.State.Marks[index].State
+	}
+	return 0
+}
+
+// AddSeals returns the union of set and seals.
+func AddSeals(set *sealset.Set, seals []*pb.NamedSeal) *sealset.Set {
+	spansByName := map[string][]keyspan.Span{}
+	for _, seal := range seals {
+		spansByName[seal.Name] = append(spansByName[seal.Name], seal.Span.GetKeySpan())
+	}
+	for _, name := range slices.Sorted(maps.Keys(spansByName)) {
+		set = set.AddSpans(keyspan.Merge(spansByName[name]), name, 1)
+	}
+	return set
+}
+
+// ListSeals returns the seals of set in span, in the form of pb.MergeNamedSeals.
+func ListSeals(set *sealset.Set, span keyspan.Span) (seals []*pb.NamedSeal) {
+	for seal := range set.ListSeals(span) {
+		for _, name := range seal.ListNames() {
+			seals = append(seals, &pb.NamedSeal{Name: name, Span: pb.NewSpan(seal.Span)})
+		}
+	}
+	return pb.MergeNamedSeals(seals)
+}
+
+// AppendSegment makes segment the next one, unless another writer has appended since the ledger was loaded. nonce is random.
+// After every checkpointInterval segments it writes a checkpoint. After an error the outcome is unknown; load the ledger again.
+func (ledger *Ledger) AppendSegment(segment *backuppb.Segment, nonce, checkpointInterval uint64) error {
+	store, sequence := ledger.store, ledger.State.Sequence+1
+	if sequence == 1 { // A ledger that has segments but no head is damaged.
+		if err := ledger.writeMessage(headName, &backuppb.Head{}, store.ReplaceFile); err != nil {
+			return err
+		}
+	}
+	for _, added := range segment.Receipts {
+		added.Sequence = sequence
+	}
+	unfiled := &backuppb.ReceiptList{Receipts: slices.Concat(ledger.State.Receipts, segment.Receipts)}
+	isCheckpointDue := sequence >= ledger.checkpointSequence+checkpointInterval || unfiled.SizeVT() >= maxUnfiledBytes
+	if isCheckpointDue && len(unfiled.Receipts) > 0 {
+		name := fmt.Sprintf("%s/%s-%016x", receiptDirectory, formatSequence(sequence), nonce)
+		segment.ReceiptFile = &backuppb.ReceiptFile{Name: name}
+		for _, filed := range unfiled.Receipts {
+			segment.ReceiptFile.HighestCommitTimestamp = max(segment.ReceiptFile.HighestCommitTimestamp, filed.Receipt.CommitTimestamp)
+		}
+		if err := ledger.writeMessage(name, unfiled, store.ReplaceFile); err != nil {
+			return err
+		}
+	}
+	name := path.Join(segmentDirectory, formatSequence(sequence))
+	if err := ledger.writeMessage(name, segment, store.CreateFile); errors.Is(err, fs.ErrExist) {
+		return ErrConflict
+	} else if err != nil {
+		return err
+	}
+	// The name was also free if a checkpoint has replaced the real segment with this sequence.
+	if newest, err := ledger.findCheckpoint(); err != nil {
+		return err
+	} else if newest != ledger.checkpointSequence {
+		return ErrConflict
+	}
+	ledger.applySegment(segment)
+	if err := ledger.writeMessage(headName, &backuppb.Head{Sequence: sequence}, store.ReplaceFile); err != nil || !isCheckpointDue {
+		return err
+	}
+	return ledger.writeCheckpoint()
+}
+
+func (ledger *Ledger) writeCheckpoint() error {
+	state := ledger.State
+	state.Seals = ListSeals(ledger.Seals, keyspan.Span{})
+	err := ledger.writeMessage(path.Join(checkpointDirectory, formatSequence(state.Sequence)), state, ledger.store.ReplaceFile)
+	state.Seals, ledger.checkpointSequence = nil, state.Sequence
+	if err != nil {
+		return err
+	}
+	return ledger.removeGarbage()
+}
+
+// removeGarbage removes what the segments up to the checkpoint have introduced, and it does not reference. No later
+// segment references that either, so even a writer that was fenced long ago may do this.
+func (ledger *Ledger) removeGarbage() error {
+	isReferenced := map[string]bool{path.Join(checkpointDirectory, formatSequence(ledger.checkpointSequence)): true}
+	for _, file := range ledger.State.ReceiptFiles {
+		isReferenced[file.Name] = true
+	}
+	for _, directory := range []string{checkpointDirectory, segmentDirectory, receiptDirectory} {
+		names, err := ledger.store.ListDirectory(directory, "", objectstore.Unlimited)
+		for _, name := range names {
+			sequence, name := parseSequence(name), path.Join(directory, name)
+			if err == nil && sequence != 0 && sequence <= ledger.checkpointSequence && !isReferenced[name] {
+				err = ledger.store.RemoveFile(name)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadReceiptFile returns the receipts in one of a checkpoint's files.
+func (repository *Repository) ReadReceiptFile(name string) ([]*backuppb.LedgerReceipt, error) {
+	list := new(backuppb.ReceiptList)
+	err := repository.readMessage(name, list)
+	return list.Receipts, err
+}
+
+// VisitReceipts passes each receipt that committed above committedAfter to visit.
+func (ledger *Ledger) VisitReceipts(committedAfter uint64, visit func(*backuppb.LedgerReceipt)) error {
+	visitList := func(receipts []*backuppb.LedgerReceipt) {
+		for _, next := range receipts {
+			if next.Receipt.CommitTimestamp > committedAfter {
+				visit(next)
+			}
+		}
+	}
+	for _, file := range ledger.State.ReceiptFiles {
+		if file.HighestCommitTimestamp > committedAfter {
+			receipts, err := ledger.ReadReceiptFile(file.Name)
+			if err != nil {
+				return err
+			}
+			visitList(receipts)
+		}
+	}
+	visitList(ledger.State.Receipts)
+	return nil
+}

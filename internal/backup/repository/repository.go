@@ -1,0 +1,126 @@
+// Package repository reads and writes the ledger and the data files in an object store, as docs/formats/repository.md
+// specifies. Its functions block. The store's exclusive creation of files is the only coordination between writers.
+package repository
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+)
+
+const (
+	markerName, headName = "tidemark-repository", "head"
+	// Each name in these directories begins with the sequence of the segment that introduces it.
+	segmentDirectory, checkpointDirectory, receiptDirectory = "segments", "checkpoints", "receipts"
+
+	sequenceDigitCount = 10
+)
+
+// ErrInvalid matches the errors about a missing, corrupt or foreign file, which no retry repairs.
+var ErrInvalid = errors.New("invalid repository")
+
+// Repository is immutable, and safe for concurrent use if its store is.
+type Repository struct {
+	store  objectstore.Store
+	marker *backuppb.Marker
+}
+
+// Open returns the repository in store.
+func Open(store objectstore.Store) (*Repository, error) {
+	repository := &Repository{store: store, marker: new(backuppb.Marker)}
+	return repository, repository.readMessage(markerName, repository.marker)
+}
+
+// Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer.
+func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, error) {
+	names, err := store.ListDirectory("", "", objectstore.Unlimited)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(names, markerName) {
+		// A mount point has lost+found, and an interrupted call may have left a temporary file.
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || strings.HasPrefix(name, markerName) })
+		if len(names) > 0 {
+			return nil, fmt.Errorf("%w: it has no file %s, and is not empty: it contains %q", ErrInvalid, markerName, names[0])
+		}
+		if err := (&Repository{store, marker}).writeMessage(markerName, marker, store.CreateFile); err != nil &&
+			!errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+	repository, err := Open(store)
+	if err != nil {
+		return nil, err
+	}
+	if err = repository.writeMessage(markerName, repository.marker, store.CreateFile); err == nil {
+		return nil, fmt.Errorf("%w: its server ignores If-None-Match, without which no writer can be fenced", ErrInvalid)
+	} else if !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return repository, nil
+}
+
+// GetID returns the random number that every file of the repository has.
+func (repository *Repository) GetID() uint64 { return repository.marker.RepositoryId }
+
+func formatSequence(sequence uint64) string { return fmt.Sprintf("%0*d", sequenceDigitCount, sequence) }
+
+// parseSequence returns the sequence that name begins with, or zero.
+func parseSequence(name string) uint64 {
+	sequence, _ := strconv.ParseUint(name[:min(len(name), sequenceDigitCount)], 10, 64)
+	return sequence
+}
+
+func newInvalidError(name string, cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrInvalid, name, cause)
+}
+
+// readRange fails with an error that also matches fs.ErrNotExist if the file is missing.
+func (repository *Repository) readRange(name string, offset, byteCount int) ([]byte, error) {
+	data, err := repository.store.ReadFile(name, int64(offset), int64(byteCount))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newInvalidError(name, fs.ErrNotExist)
+	}
+	return data, err
+}
+
+// readPrefix decodes the message of a file. It returns at least the first minBytes of the file, unless that ends.
+func (repository *Repository) readPrefix(name string, minBytes int, destination message) (data []byte, payloadOffset int, err error) {
+	data, err = repository.readRange(name, 0, minBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	payloadOffset, err = decodeHeader(data)
+	if err != nil {
+		return nil, 0, newInvalidError(name, err)
+	} else if payloadOffset > minBytes && len(data) == minBytes {
+		return repository.readPrefix(name, payloadOffset, destination)
+	}
+	repositoryID, err := decodeMessage(data, payloadOffset, name, destination)
+	if err == nil && name != markerName && repositoryID != repository.GetID() {
+		err = fmt.Errorf("it belongs to repository %x, expected %x", repositoryID, repository.GetID())
+	}
+	if err != nil {
+		return nil, 0, newInvalidError(name, err)
+	}
+	return data, payloadOffset, nil
+}
+
+func (repository *Repository) readMessage(name string, destination message) error {
+	_, _, err := repository.readPrefix(name, objectstore.Unlimited, destination)
+	return err
+}
+
+func (repository *Repository) writeMessage(name string, source message, write func(name string, data []byte) error) error {
+	data, err := encodeFile(repository.GetID(), name, source, nil)
+	if err != nil {
+		return err
+	}
+	return write(name, data)
+}
