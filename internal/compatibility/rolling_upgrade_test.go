@@ -33,8 +33,11 @@ var gateChecks = []struct {
 }
 
 func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
-	err := upgrade.runTidemark("shard", "merge", "2")
+	_, shard := upgrade.FindLeader(nil)
+	err := upgrade.runTidemark("shard", "merge", fmt.Sprint(shard.Id))
 	switch {
+	case isEnabled && err == nil: // The next step merges the same spans.
+		return upgrade.runTidemark("shard", "split", "--hex", fmt.Sprintf("%x", shard.End))
 	case isEnabled:
 		return err
 	case err == nil:
