@@ -162,3 +162,4 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
 - [Release 0.1.0 on many machines](fleet-of-0.1.0.md)
+- [Releases 0.7.0 and 0.8.0 on 120 machines](fleet-of-0.8.0.md)
