@@ -80,6 +80,7 @@ func TestHistoryEqualsTheReadsAtEveryTimestamp(t *testing.T) {
 				query.Span = makeSpan("b", "d\x00")
 			}
 			expected, view := reference.listHistory(*query), shard.AcquireView()
+			reference.requireChanges(t, view, ChangeWindow{query.Span, query.Start, query.ReadTimestamp}, query.MaxBytes)
 			var actual []HistoricalVersion
 			for query != nil {
 				versions, remaining, err := view.ScanHistory(*query)

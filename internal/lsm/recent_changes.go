@@ -1,0 +1,87 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+// runningMaximumInterval bounds the older records that listRecordsAfter examines.
+const runningMaximumInterval = 16
+
+// listRecordsAfter returns the records above timestamp, in the order of their entries. They lie in a suffix of the buffer.
+// isComplete is false if that has more than maxCount records.
+func (buffer *writeBuffer) listRecordsAfter(timestamp hlc.Timestamp, maxCount int) (_ chunkList, _ []recordReference, isComplete bool) {
+	buffer.appendMutex.Lock()
+	chunks, references, maxima, highest := buffer.chunks, buffer.references, buffer.runningMaxima, buffer.maxTimestamp
+	buffer.appendMutex.Unlock()
+	if highest <= timestamp {
+		return nil, nil, true
+	}
+	references = references[runningMaximumInterval*sort.Search(len(maxima), func(index int) bool { return maxima[index] > timestamp }):]
+	if len(references) > maxCount {
+		return nil, nil, false
+	}
+	selected := slices.DeleteFunc(slices.Clone(references), func(reference recordReference) bool {
+		return table.GetRecordTimestamp(chunks.getRecord(reference)) <= timestamp
+	})
+	return chunks, chunks.appendSorted(selected[:0], selected), true
+}
+
+// RecentChanges has a view's changes above a timestamp, sorted once for all readers. It needs no I/O and no buffer index.
+// It is valid until the view is released, and is not safe for concurrent use.
+type RecentChanges struct {
+	view *View
+	// records are in the order of their entries.
+	records  [][]byte
+	entry    table.Entry
+	versions keyVersions
+}
+
+// ListRecentChanges returns nil if a table has a version above after, or if a write buffer has more than about maxCount.
+func (view *View) ListRecentChanges(after hlc.Timestamp, maxCount int) *RecentChanges {
+	if slices.ContainsFunc(view.tables, func(live liveTable) bool { return live.file.MaxTimestamp > after }) {
+		return nil
+	}
+	recent := &RecentChanges{view: view}
+	for _, buffer := range view.buffers {
+		chunks, references, isComplete := buffer.listRecordsAfter(after, maxCount)
+		if !isComplete {
+			return nil
+		}
+		recent.records = slices.Grow(recent.records, len(references))
+		for _, reference := range references {
+			recent.records = append(recent.records, chunks.getRecord(reference))
+		}
+		if len(references) > 0 && len(recent.records) > len(references) {
+			slices.SortFunc(recent.records, compareEncodedRecords)
+		}
+	}
+	return recent
+}
+
+func compareEncodedRecords(left, right []byte) int {
+	var leftEntry, rightEntry table.Entry
+	leftEntry.DecodeRecord(left)
+	rightEntry.DecodeRecord(right)
+	return leftEntry.Compare(&rightEntry)
+}
+
+// ReadChanges is View.ReadChanges for a window whose After is at least that of ListRecentChanges. The error is always nil.
+func (recent *RecentChanges) ReadChanges(window ChangeWindow, maxBytes int, visitor ChangeVisitor) (ChangeWindow, error) {
+	index := sort.Search(len(recent.records), func(index int) bool {
+		return bytes.Compare(table.GetRecordKey(recent.records[index]), window.Span.Start) >= 0
+	})
+	nextEntry := func() *table.Entry {
+		if index == len(recent.records) {
+			return nil
+		}
+		recent.entry.DecodeRecord(recent.records[index])
+		index++
+		return &recent.entry
+	}
+	return recent.view.visitChanges(window, maxBytes, nextEntry, &recent.versions, visitor), nil
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// maxRecentChangeCount bounds the work of a ChangeReader that must not block.
+const maxRecentChangeCount = 1 << 14
+
+// GetResolvedTimestamp returns a timestamp through which the state has every change of span. It is HighestTimestamp unless
+// a prepared write can still commit below that.
+func (state *State) GetResolvedTimestamp(span keyspan.Span) hlc.Timestamp {
+	resolved := state.HighestTimestamp
+	if state.FindBlockingWrite(span, resolved) == nil {
+		return resolved
+	}
+	for _, prepared := range state.Prepared {
+		if timestamp := hlc.Timestamp(prepared.Timestamp); timestamp <= resolved && prepared.Overlaps(span) {
+			resolved = timestamp - 1
+		}
+	}
+	return resolved
+}
+
+// ChangeReader reads the changes of one State of a replica. Its reads share the work of finding the recent ones.
+// It is not safe for concurrent use.
+type ChangeReader struct {
+	State   *State
+	machine *Machine
+	view    *lsm.View
+	// recent is nil, or has the changes above recentAfter. No such list exists for blockingAfter or a lower timestamp.
+	recent                     *lsm.RecentChanges
+	recentAfter, blockingAfter hlc.Timestamp
+}
+
+// OpenChangeReader returns a reader of the current state, which the caller must close. It may run on any goroutine.
+func (machine *Machine) OpenChangeReader() *ChangeReader {
+	return &ChangeReader{State: machine.GetState(), machine: machine}
+}
+
+// Close releases the reader's tables.
+func (reader *ChangeReader) Close() {
+	if reader.view != nil {
+		reader.view.Release()
+	}
+	reader.view, reader.recent = nil, nil
+}
+
+// ReadChanges is lsm.View.ReadChanges for a window whose Through is at most the span's resolved timestamp. A refusal is returned
+// as a *pb.Error. Unless mayBlock is set, it returns lsm.ErrWouldBlock if the changes are not among a few recent ones in memory.
+func (reader *ChangeReader) ReadChanges(window lsm.ChangeWindow, maxBytes int, mayBlock bool, visitor lsm.ChangeVisitor,
+) (lsm.ChangeWindow, error) {
+	if reader.recent != nil && window.After >= reader.recentAfter && reader.view.GetSpan().ContainsSpan(window.Span) &&
+		reader.State.Descriptor.GetKeySpan().ContainsSpan(window.Span) {
+		return reader.recent.ReadChanges(window, maxBytes, visitor)
+	}
+	view, failure := reader.machine.acquireViewForState(reader.State, window.Span, window.After)
+	if failure != nil {
+		return window, failure
+	}
+	if window.After > reader.blockingAfter {
+		if recent := view.ListRecentChanges(window.After, maxRecentChangeCount); recent != nil {
+			reader.Close()
+			reader.view, reader.recent, reader.recentAfter = view, recent, window.After
+			return recent.ReadChanges(window, maxBytes, visitor)
+		}
+		reader.blockingAfter = window.After
+	}
+	defer view.Release()
+	if !mayBlock {
+		return window, lsm.ErrWouldBlock
+	}
+	read, err := view.ReadChanges(window, maxBytes, visitor)
+	if err != nil {
+		return read, fmt.Errorf("read the changes above timestamp %d: %w", window.After, err)
+	}
+	return read, nil
+}
