@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/workload", "internal/local", "internal/server"},
 	{"client", "internal/node"},
 	{"internal/backup"},
-	{"internal/load"},
+	{"internal/load", "internal/feed"},
 	{"internal/purge", "internal/access", "internal/ratelimit"},
 	{"internal/coordinator", "internal/directory"},
 	{"internal/merge"},

@@ -2,9 +2,7 @@ package coordinator
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // A write that waits for an unavailable participant blocks the reads of its keys on the healthy
@@ -19,11 +17,7 @@ func (led *ledShard) markUnavailable(key []byte) {
 		return
 	}
 	coordinator.isUnavailable[shardID] = true
-	buildProbe := func(routing.Segment) *coordinatorpb.ShardRequest {
-		return &coordinatorpb.ShardRequest{GetDecision: &pb.RequestId{}}
-	}
-	probeJob := led.newJob(0)
-	probeJob.newKeyCall(key, buildProbe, func(*coordinatorpb.ShardResponse) { delete(coordinator.isUnavailable, shardID) }).start()
+	led.newJob(0).probeLeader(key, func() { delete(coordinator.isUnavailable, shardID) })
 }
 
 // findUnavailable returns an error if a marked shard, other than that of excluded, holds one of keys.

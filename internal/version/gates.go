@@ -23,6 +23,8 @@ const (
 	StrictClientFields Gate = 2
 	// ShardMerges lets adjacent shards merge.
 	ShardMerges Gate = 2
+	// ChangeFeeds lets a node poll its peers for the changes of their shards.
+	ChangeFeeds Gate = 3
 	// PersistentBallast keeps the ballast files while a node is stopped.
 	PersistentBallast Gate = 3
 	// RetentionPolicies lets shards store retention policies, and remove rows by them.

@@ -1,0 +1,20 @@
+package coordinator
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// FindLeader updates the route of key's data shard, and calls done once its leader has answered or the search has timed out.
+func (coordinator *Coordinator) FindLeader(key []byte, done func()) {
+	(&job{coordinator: coordinator, timeout: requestTimeout}).probeLeader(key, done)
+}
+
+// probeLeader makes a linearizable read on the shard that holds key.
+func (job *job) probeLeader(key []byte, done func()) {
+	buildProbe := func(routing.Segment) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{GetDecision: &pb.RequestId{}}
+	}
+	job.newKeyCall(key, buildProbe, func(*coordinatorpb.ShardResponse) { done() }).start()
+}

@@ -1,0 +1,168 @@
+package feed
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/feed/feedpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	minPageBytes, maxPageBytes = 16 << 10, 1 << 20
+	// A poll without changes returns when its cursors are from minResolvedAge to maxResolvedAge old. The choice is random,
+	// so that the feeds of one shard do not all send at once.
+	minResolvedAge, maxResolvedAge = 500 * time.Millisecond, 750 * time.Millisecond
+	// A poll that may read tables and return a large page gets more time.
+	pollTimeout, catchUpTimeout = maxPollWait + 500*time.Millisecond, 10 * time.Second
+)
+
+// cursorSet stands for the cursors of one poll or one search for a leader.
+type cursorSet struct {
+	lowestTimestamp hlc.Timestamp
+	// index is the position in Feed.heldSets.
+	index int
+}
+
+// holdCursors keeps the resolved timestamp at or below cursors until the call of release.
+func (feed *Feed) holdCursors(cursors ...*feedpb.Cursor) (release func()) {
+	set := &cursorSet{getLowestTimestamp(cursors), len(feed.heldSets)}
+	feed.heldSets = append(feed.heldSets, set)
+	return func() {
+		last := feed.heldSets[len(feed.heldSets)-1]
+		feed.heldSets[set.index], last.index = last, set.index
+		feed.heldSets = feed.heldSets[:len(feed.heldSets)-1]
+	}
+}
+
+func (feed *Feed) getLowestCursor() hlc.Timestamp {
+	lowest := getLowestTimestamp(feed.idleCursors)
+	for _, set := range feed.heldSets {
+		lowest = min(lowest, set.lowestTimestamp)
+	}
+	return lowest
+}
+
+// getLimit keeps the limit of a cursor that has not reached it.
+func (feed *Feed) getLimit(cursor *feedpb.Cursor) uint64 {
+	if cursor.Timestamp < cursor.LimitTimestamp {
+		return cursor.LimitTimestamp
+	}
+	index, _ := slices.BinarySearch(feed.limits, hlc.Timestamp(cursor.Timestamp+1))
+	return uint64(feed.limits[index])
+}
+
+// pollIdleCursors joins adjacent cursors, divides them among the shards, and sends one poll to each node.
+func (feed *Feed) pollIdleCursors() {
+	cursors := make([]*feedpb.Cursor, 0, len(feed.idleCursors))
+	feed.idleCursors = slices.DeleteFunc(feed.idleCursors, func(cursor *feedpb.Cursor) bool {
+		isOpen := hlc.Timestamp(cursor.Timestamp) < feed.until
+		if isOpen {
+			cursors = append(cursors, cursor)
+		}
+		return isOpen
+	})
+	if len(cursors) == 0 {
+		return
+	}
+	slices.SortFunc(cursors, func(left, right *feedpb.Cursor) int { return bytes.Compare(left.Start, right.Start) })
+	cursorsByNode := map[identity.NodeID][]*feedpb.Cursor{}
+	for len(cursors) > 0 {
+		joined := feedpb.Cursor{Start: cursors[0].Start, End: cursors[0].End, Timestamp: cursors[0].Timestamp}
+		joined.LimitTimestamp, cursors = feed.getLimit(cursors[0]), cursors[1:]
+		for len(cursors) > 0 && cursors[0].Timestamp == joined.Timestamp && bytes.Equal(cursors[0].Start, joined.End) {
+			joined.End, cursors = cursors[0].End, cursors[1:]
+		}
+		span := keyspan.Span{Start: joined.Start, End: joined.End}
+		for _, segment := range feed.service.options.Routes.GetSegments(span) {
+			node := feed.service.selectNode(segment.Route)
+			cursorsByNode[node] = append(cursorsByNode[node], joined.WithSpan(span.Intersect(segment.Span)))
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(cursorsByNode)) {
+		if node == 0 {
+			feed.findRoutes(cursorsByNode[node])
+		} else {
+			feed.sendPoll(node, cursorsByNode[node])
+		}
+	}
+	feed.isBehind = false
+}
+
+func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
+	options, releaseCursors := &feed.service.options, feed.holdCursors(cursors...)
+	maxBytes, releasePage := feed.service.reservePage(feed.pageBytes)
+	age, timeout := options.getAge(getLowestTimestamp(cursors)), pollTimeout
+	if age > maxRecentAge {
+		timeout = min(age, catchUpTimeout)
+	}
+	request := &feedpb.PollRequest{
+		Cursors: cursors, MaxBytes: int64(maxBytes), IsBehind: feed.isBehind, RestrictedUser: feed.restrictedUser,
+		WaitNanoseconds: int64(minResolvedAge-age) + options.Random.Int64N(int64(maxResolvedAge-minResolvedAge)),
+	}
+	pollMethod.Call(options.Endpoint, node, request, timeout, func(response *feedpb.PollResponse, err error) {
+		handle := func(rolesFailure *pb.Error) {
+			releaseCursors()
+			releasePage()
+			feed.service.evictStalledFeeds()
+			switch {
+			case feed.hasEnded:
+			case err != nil:
+				feed.findRoutes(cursors)
+			case rolesFailure != nil:
+				feed.endWithFailure(rolesFailure)
+			default:
+				feed.handleResponse(request, response)
+			}
+		}
+		if feed.policy == nil {
+			handle(nil)
+		} else { // A revocation succeeds only once every shard has logged it, so it precedes each later change.
+			options.Access.RequireRoles(response.GetRolesVersion(), handle)
+		}
+	})
+}
+
+func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.PollResponse) {
+	options, byteCount := &feed.service.options, len(response.EncodedChanges)
+	switch {
+	case response.Error != nil:
+		feed.endWithFailure(response.Error)
+	case byteCount > 0 && feed.service.stats.BufferedBytes > options.MaxBufferedBytes: // The changes are read again.
+		release := feed.holdCursors(request.Cursors...)
+		options.Loop.Schedule(roundInterval, func() {
+			release()
+			feed.addIdleCursors(request.Cursors...)
+		})
+	default:
+		options.Routes.UpdateAll(response.Routes)
+		feed.findRoutes(response.RefusedCursors)
+		feed.addIdleCursors(response.Cursors...)
+		feed.isBehind = feed.isBehind || response.IsBehind
+		feed.pageBytes = max(feed.pageBytes-feed.pageBytes/16, 2*byteCount)
+		if response.IsBehind {
+			feed.pageBytes = max(feed.pageBytes, 4*int(request.MaxBytes))
+		}
+		feed.pageBytes = min(feed.pageBytes, maxPageBytes)
+		if byteCount > 0 {
+			feed.queue = append(feed.queue, response.EncodedChanges)
+			feed.addBufferedBytes(byteCount)
+		}
+	}
+}
+
+// findRoutes returns each of cursors to idleCursors after a search for the leader of its shard.
+func (feed *Feed) findRoutes(cursors []*feedpb.Cursor) {
+	for _, cursor := range cursors {
+		release := feed.holdCursors(cursor)
+		feed.service.findLeader(cursor.Start, func() {
+			release()
+			feed.addIdleCursors(cursor)
+		})
+	}
+}

@@ -1,0 +1,164 @@
+// Package feed streams the changes of a span. They are read from the replicas' write buffers and tables by
+// timestamp, so a feed has no state on the shards, and neither delays writes nor retains garbage. See journal/watch.md.
+//
+//	consumer ◀── Feed, on any node ── one poll for the cursors of each node ──▶ that node's poller
+//
+// Everything here belongs to the node's loop, except for a readTask.
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/feed/feedpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// stalledSendTime is how long a consumer may take for one response while the node lacks memory for its feeds.
+const stalledSendTime = time.Second
+
+var pollMethod = rpc.NewMethod[feedpb.PollRequest, feedpb.PollResponse](104)
+
+// Options configures a Service.
+type Options struct {
+	ClusterID identity.ClusterID
+	// MaxBufferedBytes bounds the changes that wait for the node's consumers. The limits of a round and a poll follow from it.
+	MaxBufferedBytes int
+
+	Loop        env.Loop
+	Executor    env.Executor
+	Clock       *hlc.Clock
+	Endpoint    *rpc.Endpoint
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Access      *access.Gate
+	Routes      *routing.Cache
+	Random      *rand.Rand
+}
+
+// Stats describes the feeds that a node serves.
+type Stats struct {
+	ActiveCount, BufferedBytes int
+	// SentBytes counts changes. EvictedCount counts the feeds that ended because their consumers were slow.
+	SentBytes, EvictedCount uint64
+	// Lag is the age of the oldest resolved timestamp of a feed without an end.
+	Lag time.Duration
+}
+
+// Service is one node's part of the change feeds.
+type Service struct {
+	options Options
+	feeds   []*Feed
+	stats   Stats
+	// reservedBytes is what the unanswered polls may return beyond minPageBytes.
+	reservedBytes    int
+	nextEvictionTime time.Duration
+	// leaderSearches has the callbacks that wait for the leader of the shard that starts at each key.
+	leaderSearches map[string][]func()
+}
+
+// New returns a service that answers its peers' polls. It schedules nothing while no feed runs.
+func New(options Options) *Service {
+	service := &Service{options: options, leaderSearches: map[string][]func(){}}
+	pollMethod.Handle(options.Endpoint, newPoller(&service.options).handlePoll)
+	return service
+}
+
+// GetStats returns the current counters.
+func (service *Service) GetStats() Stats {
+	stats, now := service.stats, service.options.Clock.GetPhysicalTime()
+	stats.ActiveCount = len(service.feeds)
+	for _, feed := range service.feeds {
+		if feed.resolved != 0 && feed.resolved < now && feed.until == hlc.MaxTimestamp {
+			stats.Lag = max(stats.Lag, time.Duration(now-feed.resolved))
+		}
+	}
+	return stats
+}
+
+// reservePage returns the size limit of a poll, which is at most desiredBytes. The caller releases it when the poll ends.
+func (service *Service) reservePage(desiredBytes int) (maxBytes int, release func()) {
+	limit := service.options.MaxBufferedBytes
+	baseBytes := min(minPageBytes, 1+limit/4)
+	extraBytes := max(0, min(desiredBytes-baseBytes, (limit-service.stats.BufferedBytes-service.reservedBytes)/8))
+	service.reservedBytes += extraBytes
+	return baseBytes + extraBytes, func() { service.reservedBytes -= extraBytes }
+}
+
+// evictStalledFeeds ends the feeds whose consumers take nothing, once half of the memory is used.
+func (service *Service) evictStalledFeeds() {
+	now, limit := service.options.Loop.GetMonotonicTime(), service.options.MaxBufferedBytes
+	if service.stats.BufferedBytes <= limit/2 || now < service.nextEvictionTime {
+		return
+	}
+	service.nextEvictionTime = now + roundInterval
+	for _, feed := range slices.Clone(service.feeds) {
+		if feed.isSending && feed.bufferedBytes > 0 && now-feed.sendTime >= stalledSendTime {
+			service.stats.EvictedCount++
+			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+				"the consumer has not taken %d bytes of changes, and the node's feeds are near their limit of %d", feed.bufferedBytes, limit))
+		}
+	}
+}
+
+// findLeader calls done after a backoff and a search for the leader of key, which the cursors of one shard share.
+func (service *Service) findLeader(key []byte, done func()) {
+	options := &service.options
+	start := string(options.Routes.FindSegment(key).Span.Start)
+	service.leaderSearches[start] = append(service.leaderSearches[start], done)
+	if len(service.leaderSearches[start]) > 1 {
+		return
+	}
+	options.Loop.Schedule(roundInterval, func() {
+		options.Coordinator.FindLeader(key, func() {
+			callbacks := service.leaderSearches[start]
+			delete(service.leaderSearches, start)
+			for _, callback := range callbacks {
+				callback()
+			}
+		})
+	})
+}
+
+// selectNode returns the leader, which applies changes first, or else a random reachable voter, or zero.
+func (service *Service) selectNode(route *pb.Route) identity.NodeID {
+	router, replicas := service.options.Coordinator.GetRouter(), route.GetShard().GetReplicas()
+	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != 0 && router.IsReachable(leader) {
+		return leader
+	}
+	for _, index := range service.options.Random.Perm(len(replicas)) {
+		if member := replicas[index]; member.IsVoter() && router.IsReachable(member.GetNode()) {
+			return member.GetNode()
+		}
+	}
+	return 0
+}
+
+// getAge returns how far timestamp is behind the cluster's clock. It serves only to schedule work.
+func (options *Options) getAge(timestamp hlc.Timestamp) time.Duration {
+	now := options.Clock.GetPhysicalTime()
+	if options.Clock.HasReference() {
+		now = options.Clock.GetReferenceTime()
+	}
+	return time.Duration(now - min(now, timestamp))
+}
+
+// getLowestTimestamp returns hlc.MaxTimestamp if there is no cursor.
+func getLowestTimestamp(cursors []*feedpb.Cursor) hlc.Timestamp {
+	lowest := hlc.MaxTimestamp
+	for _, cursor := range cursors {
+		lowest = min(lowest, hlc.Timestamp(cursor.Timestamp))
+	}
+	return lowest
+}
