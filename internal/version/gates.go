@@ -23,6 +23,8 @@ const (
 	StrictClientFields Gate = 2
 	// ShardMerges lets adjacent shards merge.
 	ShardMerges Gate = 2
+	// RemovedBounds makes the erasure of a purge wait for the shard bounds inside it.
+	RemovedBounds Gate = 3
 	// ChangeFeeds lets a node poll its peers for the changes of their shards.
 	ChangeFeeds Gate = 3
 	// PersistentBallast keeps the ballast files while a node is stopped.
@@ -39,6 +41,10 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.boundary":          ShardMerges,
 	"tidemark.shard.v1.Split.boundary":             ShardMerges,
 	"tidemark.v1.ShardDescriptor.merge_generation": ShardMerges,
+
+	"tidemark.shard.v1.Metadata.removed_bounds":                 RemovedBounds,
+	"tidemark.directory.v1.ClusterRecord.bounds_erased_through": RemovedBounds,
+	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
 
 	"tidemark.v1.SealChange.retention":            RetentionPolicies,
 	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,

@@ -656,8 +656,12 @@ type ClusterRecord struct {
 	FinishedRecoveryCount uint32 `protobuf:"varint,46,opt,name=finished_recovery_count,json=finishedRecoveryCount,proto3" json:"finished_recovery_count,omitempty"`
 	// next_node_id when the records last adopted a plan.
 	FirstSuccessorNodeId uint32 `protobuf:"varint,47,opt,name=first_successor_node_id,json=firstSuccessorNodeId,proto3" json:"first_successor_node_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// No node's log, manifest or copy of the directory has a shard bound that was removed through this timestamp.
+	BoundsErasedThrough uint64 `protobuf:"fixed64,62,opt,name=bounds_erased_through,json=boundsErasedThrough,proto3" json:"bounds_erased_through,omitempty"`
+	// The higher values, in ascending order, that purges wait for.
+	BoundErasureTargets []uint64 `protobuf:"fixed64,63,rep,packed,name=bound_erasure_targets,json=boundErasureTargets,proto3" json:"bound_erasure_targets,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -751,6 +755,20 @@ func (x *ClusterRecord) GetFirstSuccessorNodeId() uint32 {
 		return x.FirstSuccessorNodeId
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetBoundsErasedThrough() uint64 {
+	if x != nil {
+		return x.BoundsErasedThrough
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetBoundErasureTargets() []uint64 {
+	if x != nil {
+		return x.BoundErasureTargets
+	}
+	return nil
 }
 
 // Record is one row of the directory shard, and one item of the change feed.
@@ -1827,8 +1845,11 @@ type Report struct {
 	// The service before service_id, and the node's last hint_sequence of it.
 	PreviousServiceId    uint64 `protobuf:"fixed64,15,opt,name=previous_service_id,json=previousServiceId,proto3" json:"previous_service_id,omitempty"`
 	PreviousHintSequence uint64 `protobuf:"varint,16,opt,name=previous_hint_sequence,json=previousHintSequence,proto3" json:"previous_hint_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest of ClusterRecord.bound_erasure_targets that this process has reached, and the highest that its replicas need.
+	BoundsErasedThrough   uint64 `protobuf:"fixed64,62,opt,name=bounds_erased_through,json=boundsErasedThrough,proto3" json:"bounds_erased_through,omitempty"`
+	RequestedBoundErasure uint64 `protobuf:"fixed64,63,opt,name=requested_bound_erasure,json=requestedBoundErasure,proto3" json:"requested_bound_erasure,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1962,6 +1983,20 @@ func (x *Report) GetPreviousServiceId() uint64 {
 func (x *Report) GetPreviousHintSequence() uint64 {
 	if x != nil {
 		return x.PreviousHintSequence
+	}
+	return 0
+}
+
+func (x *Report) GetBoundsErasedThrough() uint64 {
+	if x != nil {
+		return x.BoundsErasedThrough
+	}
+	return 0
+}
+
+func (x *Report) GetRequestedBoundErasure() uint64 {
+	if x != nil {
+		return x.RequestedBoundErasure
 	}
 	return 0
 }
@@ -3272,7 +3307,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd0\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\x04\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -3285,7 +3320,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12%\n" +
 	"\x0erecovery_count\x18- \x01(\rR\rrecoveryCount\x126\n" +
 	"\x17finished_recovery_count\x18. \x01(\rR\x15finishedRecoveryCount\x125\n" +
-	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeIdJ\x04\b(\x10)J\x04\bG\x10H\"\xf9\x02\n" +
+	"\x17first_successor_node_id\x18/ \x01(\rR\x14firstSuccessorNodeId\x122\n" +
+	"\x15bounds_erased_through\x18> \x01(\x06R\x13boundsErasedThrough\x122\n" +
+	"\x15bound_erasure_targets\x18? \x03(\x06R\x13boundErasureTargetsJ\x04\b(\x10)J\x04\bG\x10H\"\xf9\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -3377,7 +3414,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xf6\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xe2\x06\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3398,7 +3435,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x12C\n" +
 	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12.\n" +
 	"\x13previous_service_id\x18\x0f \x01(\x06R\x11previousServiceId\x124\n" +
-	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequenceJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
+	"\x16previous_hint_sequence\x18\x10 \x01(\x04R\x14previousHintSequence\x122\n" +
+	"\x15bounds_erased_through\x18> \x01(\x06R\x13boundsErasedThrough\x126\n" +
+	"\x17requested_bound_erasure\x18? \x01(\x06R\x15requestedBoundErasureJ\x04\b\f\x10\rJ\x04\b(\x10)J\x04\b)\x10*\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +

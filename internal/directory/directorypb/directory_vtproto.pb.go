@@ -614,6 +614,25 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BoundErasureTargets) > 0 {
+		for iNdEx := len(m.BoundErasureTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BoundErasureTargets[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BoundErasureTargets)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.BoundsErasedThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BoundsErasedThrough))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.EndedRegressions) > 0 {
 		for iNdEx := len(m.EndedRegressions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EndedRegressions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1768,6 +1787,22 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedBoundErasure != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestedBoundErasure))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.BoundsErasedThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BoundsErasedThrough))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.PreviousHintSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousHintSequence))
@@ -3548,6 +3583,12 @@ func (m *ClusterRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BoundsErasedThrough != 0 {
+		n += 10
+	}
+	if len(m.BoundErasureTargets) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.BoundErasureTargets)*8)) + len(m.BoundErasureTargets)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4023,6 +4064,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.PreviousHintSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousHintSequence))
+	}
+	if m.BoundsErasedThrough != 0 {
+		n += 10
+	}
+	if m.RequestedBoundErasure != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6034,6 +6081,68 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsErasedThrough", wireType)
+			}
+			m.BoundsErasedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BoundsErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 63:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BoundErasureTargets = append(m.BoundErasureTargets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BoundErasureTargets) == 0 {
+					m.BoundErasureTargets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BoundErasureTargets = append(m.BoundErasureTargets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundErasureTargets", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8845,6 +8954,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsErasedThrough", wireType)
+			}
+			m.BoundsErasedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BoundsErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 63:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedBoundErasure", wireType)
+			}
+			m.RequestedBoundErasure = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedBoundErasure = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13486,6 +13615,68 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsErasedThrough", wireType)
+			}
+			m.BoundsErasedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BoundsErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 63:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BoundErasureTargets = append(m.BoundErasureTargets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BoundErasureTargets) == 0 {
+					m.BoundErasureTargets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BoundErasureTargets = append(m.BoundErasureTargets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundErasureTargets", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16313,6 +16504,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsErasedThrough", wireType)
+			}
+			m.BoundsErasedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BoundsErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 63:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedBoundErasure", wireType)
+			}
+			m.RequestedBoundErasure = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedBoundErasure = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
