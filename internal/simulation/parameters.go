@@ -141,6 +141,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	drawn.profile = profile.name
 	profile.configure(&drawn, random)
 	drawn.drawMerges(options.Seed)
+	drawn.budgets.FeedBytes = []int64{1 << 10, 16 << 10, 64 << 20}[options.Seed%3]
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory

@@ -26,6 +26,8 @@ type Budgets struct {
 	ProposalBytes int64
 	// ReadResultBytes bounds the pages that workers are building, or have passed to the event loop.
 	ReadResultBytes int64
+	// FeedBytes bounds the changes that wait for the consumers of the node's feeds.
+	FeedBytes int64
 	// CrossShardOperationCount is that of replica.MemoryLimits.
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
@@ -67,6 +69,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		EntryCacheBytes:        min(memoryBytes/16, 256<<20),
 		ProposalBytes:          min(memoryBytes/32, 32<<20),
 		ReadResultBytes:        memoryBytes / 64,
+		FeedBytes:              memoryBytes / 32,
 		LogBytes:               writeBufferBytes * 3 / 2,
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		ReplayEntryCount:       2 << 20,
