@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
@@ -32,9 +33,10 @@ func TestMain(m *testing.M) { localtest.RunMain(m, runCommand) }
 
 // testCluster is a running cluster with each of its interfaces.
 type testCluster struct {
-	client   *client.Client
-	database *workload.ClusterDatabase
-	callers  map[string]caller
+	client      *client.Client
+	database    *workload.ClusterDatabase
+	callers     map[string]caller
+	connections []*grpc.ClientConn
 	// routes are those at the last refreshRoutes.
 	routes *routing.Cache
 }
@@ -76,6 +78,7 @@ func startCluster(b *testing.B, extraSplitKeys ...[]byte) *testCluster {
 		connection, err := node.Dial()
 		require.NoError(b, err)
 		b.Cleanup(func() { _ = connection.Close() })
+		cluster.connections = append(cluster.connections, connection)
 		stubs[node.ID], cluster.database = pb.NewKeyValueClient(connection), workload.NewClusterDatabase(goClient, connection)
 	}
 	findLeader := func(key []byte) identity.NodeID {

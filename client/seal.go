@@ -56,8 +56,12 @@ func (client *Client) RemoveAllSeals(ctx context.Context, span Span) error {
 }
 
 func newSealRequest(name string, span Span) *pb.SealRequest {
-	id := &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(NewTimestamp(time.Now()))}
-	return &pb.SealRequest{Name: name, Span: span.toProto(), Id: id}
+	return &pb.SealRequest{Name: name, Span: span.toProto(), Id: newChangeID()}
+}
+
+// newChangeID returns the ID of one call that changes seals or retention.
+func newChangeID() *pb.RequestId {
+	return &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(NewTimestamp(time.Now()))}
 }
 
 // ListSeals returns the sealed keys of span, as sorted spans that neither overlap nor touch.

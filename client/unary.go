@@ -124,10 +124,10 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 			return slices.Contains(addresses, address)
 		}), addresses[:index+1])
 		failure := decodeFailure(err)
-		seal, isSeal := any(request).(*pb.SealRequest)
+		change, hasID := any(request).(interface{ GetId() *pb.RequestId })
 		switch code := pb.GetErrorCode(err); {
-		case isSeal && !mayHaveApplied && code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED && uint64(failure.Timestamp) > seal.Id.Timestamp:
-			seal.Id.Timestamp = uint64(failure.Timestamp) // The home shard accepts only IDs with this timestamp.
+		case hasID && !mayHaveApplied && code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED && uint64(failure.Timestamp) > change.GetId().Timestamp:
+			change.GetId().Timestamp = uint64(failure.Timestamp) // The home shard accepts only IDs with this timestamp.
 			continue
 		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can still apply with it.
 			*fence, mayHaveApplied = nil, len(sealSpans) > 0

@@ -69,6 +69,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s away from its peers'."
+      - alert: TidemarkRetentionOverdue
+        expr: tidemark_retention_overdue_shards > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards that {{ $labels.instance }} leads keep rows for longer than their retention policies permit."
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

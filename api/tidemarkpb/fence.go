@@ -20,6 +20,8 @@ func FindFenceField(message any) (field **Fence, sealSpans []*Span) {
 		}
 	case *SealRequest:
 		return &request.Fence, []*Span{request.Span}
+	case *ChangeRetentionRequest:
+		return &request.Fence, []*Span{request.Span}
 	case interface{ GetFence() *Fence }:
 		return reflect.ValueOf(request).Elem().FieldByName("Fence").Addr().Interface().(**Fence), nil
 	}

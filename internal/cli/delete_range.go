@@ -244,13 +244,18 @@ func (app *app) previewPurge(ctx context.Context, spans []keyspan.Span, cutoff c
 	if err := app.checkNameAndLimits(ctx, preview, spans, flags); err != nil || preview.EarlierPurgeID != "" {
 		return preview, err
 	}
+	return preview, app.countCoveredRows(ctx, cluster, spans, preview)
+}
+
+// countCoveredRows adds the rows of spans at or below its cutoff to preview.
+func (app *app) countCoveredRows(ctx context.Context, cluster *client.Client, spans []keyspan.Span, preview *purgePreview) error {
 	preview.HadNoRows = true
 	var lastKey []byte
 	printTime := time.Now()
 	for _, span := range keyspan.Merge(spans) {
 		for row, err := range cluster.Scan(ctx, toClientSpan(span), client.ScanOptions{}).All() {
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if time.Since(printTime) >= progressInterval {
 				printTime = time.Now()
@@ -270,7 +275,7 @@ func (app *app) previewPurge(ctx context.Context, spans []keyspan.Span, cutoff c
 	if lastKey != nil {
 		preview.LastKey, preview.printedLastKey = app.formatData(lastKey), app.describeKey(lastKey)
 	}
-	return preview, nil
+	return nil
 }
 
 // checkPurge asks the cluster what the purge would do. A zero cutoff stands for that of an earlier run or, with --seal, for now.

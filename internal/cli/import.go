@@ -70,7 +70,7 @@ files. A file without one fills only absent keys, and stops at a key that a dele
 	set.Var(&flags.exportedAt, "exported-at", "when the files were made, by this cluster's clocks, or now; it overrides their headers")
 	command.MarkFlagsMutuallyExclusive("job", "exported-at")
 	set.Var(&flags.defaultOrigin, "timestamp", "the timestamp of the rows that have none, or now (default: the as-of time)")
-	set.StringArrayVar(&flags.undonePurges, "undo", nil, "mark this `purge`, an ID or name, as undone, and load the rows that it removed")
+	set.StringArrayVar(&flags.undonePurges, "undo", nil, "mark this `purge`, an ID, a name or a policy ID, as undone, and load the rows that it removed")
 	set.BoolVar(&flags.options.AllowsLostDeletes, "allow-lost-deletes", false,
 		"load rows although the cluster may have forgotten their point deletes")
 	set.Var(&flags.rate, "rate", "the most bytes of keys and values per second, such as 20MiB")
@@ -164,11 +164,11 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 	options.DefaultOrigin = client.Timestamp(flags.defaultOrigin.timestampFlag)
 	options.IsHex = app.isHex
 	for _, reference := range flags.undonePurges {
-		purge, err := app.fetchPurge(ctx, reference)
+		purges, err := app.fetchUndonePurges(ctx, reference, false)
 		if err != nil {
 			return fmt.Errorf("--undo: %w", err)
 		}
-		options.UndonePurges = append(options.UndonePurges, purge)
+		options.UndonePurges = append(options.UndonePurges, purges...)
 	}
 	progress, err := runner.ImportFiles(ctx, files, options)
 	switch {

@@ -83,6 +83,7 @@ type purgeRecord struct {
 	PurgeID         string             `json:"purge_id"`
 	Name            string             `json:"name"`
 	Principal       string             `json:"principal"`
+	PolicyID        string             `json:"policy_id,omitempty"`
 	Spans           []spanRecord       `json:"spans"`
 	Keys            []receiptKeyRecord `json:"keys,omitempty"`
 	Cutoff          uint64             `json:"cutoff,string"`
@@ -98,6 +99,7 @@ type purgeRecord struct {
 func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
 	record := purgeRecord{
 		PurgeID: purge.Id, Name: purge.Name, Principal: purge.Principal, Cutoff: purge.Cutoff, CommitTimestamp: purge.CommitTimestamp,
+		PolicyID:        purge.PolicyId,
 		State:           strings.ToLower(strings.TrimPrefix(purge.State.String(), "PURGE_STATE_")),
 		ErasureDeadline: purge.ErasureDeadline, ErasedTimestamp: purge.ErasedTimestamp, Spans: []spanRecord{}, Delays: []delayRecord{},
 	}
@@ -210,7 +212,7 @@ func (app *app) printPurgeList(ctx context.Context, request *pb.ListPurgesReques
 				reasons = append(reasons, delay.Reason)
 			}
 			printRow(writer, record.PurgeID, formatTime(record.CommitTimestamp), record.State, cmp.Or(strings.Join(reasons, ","), "-"),
-				formatLabel(record.Name), formatLabel(record.Principal), app.summarizeDeletes(listed[index]))
+				formatLabel(record.Name), formatLabel(cmp.Or(record.PolicyID, record.Principal)), app.summarizeDeletes(listed[index]))
 		}
 	})
 }
@@ -263,7 +265,7 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 	err := app.printResult(record, func(writer io.Writer) {
 		printRow(writer, "Purge ID:", record.PurgeID)
 		printRow(writer, "Name:", formatLabel(record.Name))
-		printRow(writer, "By:", formatLabel(record.Principal))
+		printRow(writer, "By:", formatLabel(cmp.Or(record.PolicyID, record.Principal)))
 		for _, span := range purge.Spans {
 			printRow(writer, "Span:", app.formatSpan(span.GetKeySpan()))
 		}

@@ -17,12 +17,16 @@ import (
 func newPurgeUndoCommand(app *app) *cobra.Command {
 	var isDryRun, isConfirmed bool
 	command := &cobra.Command{
-		Use:   "undo ID|NAME",
+		Use:   "undo ID|NAME|POLICY_ID",
 		Short: "Load the rows that a purge removed, within the history",
 		Long: "Load the rows that were visible just before a purge committed, with their timestamps. Rows that another purge or a\n" +
-			"point delete covers stay removed. The receipt becomes undone, which is final. Repeating the command is safe.",
+			"point delete covers stay removed. The receipt becomes undone, which is final. Repeating the command is safe.\n" +
+			"The ID of a retention policy stands for all its purges. If it is the current policy of its span, that keeps its rows forever.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if _, isPolicy := pb.ParsePolicyID(arguments[0]); isPolicy {
+				return app.undoPolicy(command.Context(), arguments[0], isDryRun, isConfirmed)
+			}
 			return app.undoPurge(command.Context(), arguments[0], isDryRun, isConfirmed)
 		},
 	}

@@ -30,6 +30,7 @@ var gateChecks = []struct {
 }{
 	{version.VersionFile, (*rollingUpgrade).checkVersionFiles},
 	{version.ShardMerges, (*rollingUpgrade).checkMerge},
+	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
 }
 
 func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
@@ -42,6 +43,16 @@ func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
 		return err
 	case err == nil:
 		return errors.New("two shards have merged, expected a refusal")
+	}
+	return nil
+}
+
+func (upgrade *rollingUpgrade) checkRetention(isEnabled bool) error {
+	err := upgrade.runTidemark("retention", "set", "--prefix", "retained/", "--keep", "1d", "--yes")
+	if isEnabled {
+		return err
+	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") && !strings.Contains(fmt.Sprint(err), "unknown service") {
+		return errors.Join(errors.New("expected a refusal of the retention policy"), err)
 	}
 	return nil
 }

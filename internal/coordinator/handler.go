@@ -73,6 +73,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.findVersion(route.Shard)
 	case request.ListSeals != nil:
 		handler.readState(nil, handler.listSeals)
+	case request.ListRetention != nil:
+		handler.readState(nil, handler.listRetention)
+	case request.CheckRetention != nil:
+		handler.readState(nil, handler.checkRetention)
 	case request.SetSealPriority != nil:
 		handler.readState(nil, handler.setSealPriority)
 	case request.CheckPurgePriority != nil:

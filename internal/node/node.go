@@ -58,7 +58,9 @@ type Config struct {
 	SnapshotBytesPerSecond int64
 	// History and ErasureDeadline are described in store.Options.
 	History, ErasureDeadline time.Duration
-	Tuning                   directory.Tuning
+	// RetentionPeriod is described in purge.Options.
+	RetentionPeriod time.Duration
+	Tuning          directory.Tuning
 
 	Loop      env.Loop
 	Executor  env.Executor
@@ -144,7 +146,7 @@ func Start(config Config) (*Node, error) {
 		Loop: config.Loop, Directory: node.Directory, Endpoint: node.Endpoint, Routes: node.Routes, Logger: config.Logger,
 	})
 	node.Purges = purge.New(purge.Options{
-		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
+		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, RetentionPeriod: config.RetentionPeriod,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/named"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
+	"github.com/wilvane/tidemark/internal/purge/retention"
 	"github.com/wilvane/tidemark/internal/purge/seal"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -29,6 +30,8 @@ type Options struct {
 	NodeID identity.NodeID
 	// History and ErasureDeadline are the node's flags.
 	History, ErasureDeadline time.Duration
+	// RetentionPeriod is retention.EnforcerOptions.MinPeriod.
+	RetentionPeriod time.Duration
 
 	Loop        env.Loop
 	Executor    env.Executor
@@ -53,12 +56,14 @@ type limitStats = limit.Stats
 
 // Service is one node's part of the purge features. It belongs to the node's loop.
 type Service struct {
-	Limits   *limit.Checker
-	Holds    *hold.Manager
-	Seals    *seal.Service
-	Receipts *receipt.Service
-	names    *named.Service
-	options  Options
+	Limits    *limit.Checker
+	Holds     *hold.Manager
+	Seals     *seal.Service
+	Receipts  *receipt.Service
+	Retention *retention.Service
+	Enforcer  *retention.Enforcer
+	names     *named.Service
+	options   Options
 	// settings is immutable, and has its defaults filled in.
 	settings *pb.PurgeSettings
 }
@@ -78,6 +83,14 @@ func New(options Options) *Service {
 	})
 	service.Seals = seal.NewService(seal.Options{
 		Loop: options.Loop, Coordinator: options.Coordinator, RequestIDs: requestIDs, Random: options.Random,
+	})
+	service.Retention = &retention.Service{
+		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
+		GetClusterVersion: options.Directory.GetClusterVersion,
+	}
+	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
+		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
+		Coordinator: options.Coordinator, Logger: options.Logger,
 	})
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,

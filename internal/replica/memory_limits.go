@@ -34,7 +34,7 @@ type MemoryLimits struct {
 	UserTombstoneBytes int64
 	// MaxTombstoneBytes ends the reserves, of which each user and each new leader has its own.
 	MaxTombstoneBytes int64
-	// SealBytes is the memory of the shard's seals from which it accepts no further one.
+	// SealBytes is the memory of the shard's seals and retention policies from which it accepts no further one.
 	SealBytes int64
 	// ResultBytes is the memory of the shard's stored results from which they are evicted early.
 	ResultBytes int64
@@ -70,7 +70,7 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 			"the write crosses shards and has %d operations, above the limit of %d that --memory sets on node %d; write smaller batches",
 			operationCount, limit, replica.host.Node)
 	}
-	if shardpb.AddsSeals(request) {
+	if shardpb.ChangesSeals(request) && !request.SealChange.GetIsRemoval() {
 		if failure := replica.checkSealMemory(); failure != nil {
 			return failure
 		}
@@ -86,9 +86,9 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 }
 
 func (replica *Replica) checkSealMemory() *pb.Error {
-	if usedBytes, limit := replica.state.Seals.GetMemoryBytes(), replica.memoryLimits.SealBytes; limit > 0 && usedBytes >= limit {
+	if usedBytes, limit := replica.state.GetRuleMemoryBytes(), replica.memoryLimits.SealBytes; limit > 0 && usedBytes >= limit {
 		return pb.NewInvalidError("the seals of shard %d take %d bytes of the %d that --memory leaves them on node %d; "+
-			"remove some, or raise --memory", replica.shardID, usedBytes, limit, replica.host.Node)
+			"remove some seals or retention policies, or raise --memory", replica.shardID, usedBytes, limit, replica.host.Node)
 	}
 	return nil
 }

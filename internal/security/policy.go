@@ -150,8 +150,16 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 			return newSpanDenial(user, "allow-large", span.GetKeySpan())
 		}
 	}
-	if change := request.Write.GetSealChange(); change != nil && !granted.seal.containsSpan(change.Span.GetKeySpan()) {
-		return newSpanDenial(user, "seal", change.Span.GetKeySpan())
+	if change := request.Write.GetSealChange(); change != nil {
+		switch span := change.Span.GetKeySpan(); {
+		case change.Retention == nil && !granted.seal.containsSpan(span):
+			return newSpanDenial(user, "seal", span)
+		case change.Retention == nil || granted.rangeDelete.containsSpan(span):
+		case change.Retention.IsShortening:
+			return newSpanDenial(user, "range-delete", span)
+		case !granted.hold.containsSpan(span):
+			return newSpanDenial(user, "range-delete or hold", span)
+		}
 	}
 	// The outcome of a precondition reveals the key's existence and timestamp.
 	if precondition := request.Write.GetPrecondition(); precondition != nil && !granted.read.containsKey(precondition.Key) {

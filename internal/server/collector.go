@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/purge/retention"
 	"github.com/wilvane/tidemark/internal/ratelimit"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/metrics"
@@ -36,6 +37,7 @@ type nodeSample struct {
 	holdCount, sealCount                                   int
 	erasureDeadline                                        time.Duration
 	rateLimits                                             ratelimit.Stats
+	retention                                              retention.Stats
 	// stats holds the GetStats result of each component.
 	stats map[string]any
 }
@@ -82,6 +84,10 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("holds", "Holds in the cluster, those of exports included.", float64(sample.holdCount))
 	emitGauge("rate_limits", "Spans of the cluster that have a rate limit.", float64(sample.rateLimits.LimitCount))
 	emit(prometheus.CounterValue, "rate_limited_requests_total", "Attempts that a rate limit refused.", float64(sample.rateLimits.RefusedCount))
+	emitGauge("retention_policies", "Retention policies, once for each shard that this node leads.", float64(sample.retention.PolicyCount))
+	emitGauge("retention_overdue_shards", "Shards that this node leads whose due rows may stay longer than permitted.",
+		float64(sample.retention.OverdueShardCount))
+	emit(prometheus.CounterValue, "retention_purges_total", "Purges that retention policies made.", float64(sample.retention.PurgeCount))
 	emitGauge("seals", "Sealed spans in the shards that this node leads.", float64(sample.sealCount))
 	if credentials := server.config.Credentials; credentials != nil {
 		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
@@ -114,7 +120,7 @@ func (server *Server) sampleNode() nodeSample {
 	sample := nodeSample{status: server.admin.DescribeReplicas(), erasedThrough: server.admin.ExcludeGivenUpPurges(node.Purges.Receipts.GetUnheldWatermark()),
 		holdCount: len(node.Purges.Holds.ListHolds()), erasureDeadline: node.Purges.Holds.GetRetention().ErasureDeadline,
 		now: server.Clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
-	sample.rateLimits = node.RateLimits.GetStats()
+	sample.rateLimits, sample.retention = node.RateLimits.GetStats(), node.Purges.Enforcer.GetStats()
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)

@@ -56,6 +56,8 @@ func listOppositeChanges() [][2]changeCall {
 	}
 	setLimit := changeCall{pb.RateLimits_SetRateLimit_FullMethodName, &pb.SetRateLimitRequest{Limit: &pb.RateLimit{Span: span, RowsPerSecond: 9}}}
 	removeLimit := changeCall{pb.RateLimits_RemoveRateLimit_FullMethodName, &pb.RemoveRateLimitRequest{Span: span}}
+	setRetention := changeCall{pb.Retention_SetRetention_FullMethodName, &pb.ChangeRetentionRequest{Span: span, KeepSeconds: 3600}}
+	removeRetention := changeCall{pb.Retention_RemoveRetention_FullMethodName, &pb.ChangeRetentionRequest{Span: span}}
 	return [][2]changeCall{
 		{releaseHold, createHold},
 		{createHold, releaseHold},
@@ -71,6 +73,8 @@ func listOppositeChanges() [][2]changeCall {
 		{changeRole(pb.ChangeRoleRequest_ACTION_REMOVE), changeRole(pb.ChangeRoleRequest_ACTION_ADD)},
 		{changeRole(pb.ChangeRoleRequest_ACTION_ADD), changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)},
 		{setState(pb.NodeState_NODE_STATE_DECOMMISSIONING), setState(pb.NodeState_NODE_STATE_ACTIVE)},
+		{setRetention, removeRetention},
+		{removeRetention, setRetention},
 		{setLimit, removeLimit},
 		{removeLimit, setLimit},
 		{drainNode(true), drainNode(false)},

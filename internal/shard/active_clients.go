@@ -97,7 +97,7 @@ func (table *resultTable) getStats() ResultStats {
 // stageSegments makes the sealed results, the seals and the delete threshold part of the tree's next checkpoint or split.
 func (machine *Machine) stageSegments() {
 	machine.tree.SetDeleteThreshold(machine.state.DeleteThreshold)
-	machine.tree.SetMetadataSegments(append(machine.results.sealed.listStoredSegments(), machine.state.Seals.ListSegments()...))
+	machine.tree.SetMetadataSegments(append(machine.results.sealed.listStoredSegments(), machine.state.listRuleSegments()...))
 	machine.results.mutex.Lock()
 	defer machine.results.mutex.Unlock()
 	machine.results.sealed.unpublishedBytes = 0

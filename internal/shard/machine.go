@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
-	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 	"github.com/wilvane/tidemark/internal/version"
@@ -73,7 +72,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 	if err != nil {
 		return nil, fmt.Errorf("create %d shards: %w", len(specs), err)
 	}
-	return openAll(trees, specs, new(sealedResults), nil)
+	return openAll(trees, specs, new(sealedResults), SpanRules{})
 }
 
 func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTable) lsm.TreeSpec {
@@ -82,14 +81,14 @@ func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTab
 	}
 }
 
-func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults, seals *sealset.Set) ([]*Machine, error) {
+func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults, rules SpanRules) ([]*Machine, error) {
 	machines := make([]*Machine, len(trees))
 	for index, tree := range trees {
 		decoded, err := DecodeMetadata(specs[index].Metadata)
 		if err != nil {
 			return nil, err
 		}
-		machines[index] = newMachine(tree, decoded, sealed.shareSegments(), seals)
+		machines[index] = newMachine(tree, decoded, sealed.shareSegments(), rules)
 	}
 	return machines, nil
 }
@@ -97,24 +96,24 @@ func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults, sea
 // Open returns the machine of a recovered or installed tree, given its checkpoint's metadata.
 func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
 	var sealed sealedResults
-	if err := sealed.importSegments(slices.DeleteFunc(slices.Clone(tree.GetMetadataSegments()), sealset.IsSegment)); err != nil {
+	if err := sealed.importSegments(slices.DeleteFunc(slices.Clone(tree.GetMetadataSegments()), isRuleSegment)); err != nil {
 		return nil, err
 	}
 	decoded, err := DecodeMetadata(metadata)
 	if err != nil {
 		return nil, err
 	}
-	seals, err := importSeals(tree.GetMetadataSegments(), decoded)
+	rules, err := importSpanRules(tree.GetMetadataSegments(), decoded)
 	if err != nil {
 		return nil, err
 	}
-	return newMachine(tree, decoded, sealed, seals), nil
+	return newMachine(tree, decoded, sealed, rules), nil
 }
 
-// newMachine clips seals, because all parts of a split store the same segments.
-func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults, seals *sealset.Set) *Machine {
+// newMachine clips rules, because all parts of a split store the same segments.
+func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults, rules SpanRules) *Machine {
 	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
-	machine.state.Seals = seals.ClipTo(decoded.Shard.GetKeySpan())
+	machine.state.SpanRules = rules.clipRules(decoded.Shard.GetKeySpan())
 	machine.reservations = indexReservations(machine.state.Prepared)
 	machine.publishState()
 	return machine
@@ -220,7 +219,7 @@ func importState(metadata *shardpb.Metadata) *State {
 	return state.indexRecords()
 }
 
-// encodeMetadata omits what is in segments: the sealed results and the seals.
+// encodeMetadata omits what is in segments: the sealed results and the SpanRules.
 func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,

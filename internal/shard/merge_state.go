@@ -18,19 +18,19 @@ import (
 func (machine *Machine) ExportFrozenMetadata(frozen *State) (metadata []byte) {
 	machine.results.mutex.Lock()
 	defer machine.results.mutex.Unlock()
-	for _, segment := range append(machine.results.sealed.listStoredSegments(), frozen.Seals.ListSegments()...) {
+	for _, segment := range append(machine.results.sealed.listStoredSegments(), frozen.listRuleSegments()...) {
 		metadata = append(metadata, segment.Data...)
 	}
 	return append(metadata, encodeMetadata(frozen, &machine.results)...)
 }
 
-// EstimateMetadataBytes estimates the size of the seals and the deduplication results.
+// EstimateMetadataBytes estimates the size of the SpanRules and the deduplication results.
 func (machine *Machine) EstimateMetadataBytes() int64 {
 	table := &machine.results
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	byteCount := table.getStats().MemoryBytes - table.sealed.getMemoryBytes()
-	for _, segment := range append(table.sealed.listStoredSegments(), machine.GetState().Seals.ListSegments()...) {
+	for _, segment := range append(table.sealed.listStoredSegments(), machine.GetState().listRuleSegments()...) {
 		byteCount += int64(len(segment.Data))
 	}
 	return byteCount
@@ -46,11 +46,11 @@ func (machine *Machine) addSourceMetadata(merged *State, metadata []byte) error 
 	if source.HasUnresolvedWrites() || len(source.Receipts)+len(source.PendingSplits) > 0 {
 		return fmt.Errorf("shard %d is the source of a merge, but has an unresolved write, a receipt or a pending split", source.Descriptor.Id)
 	}
-	seals, err := importSeals(nil, decoded)
+	rules, err := importSpanRules(nil, decoded)
 	if err != nil {
-		return fmt.Errorf("read the seals of shard %d: %w", source.Descriptor.Id, err)
+		return fmt.Errorf("read the seals and policies of shard %d: %w", source.Descriptor.Id, err)
 	}
-	source.Seals = seals.ClipTo(source.Descriptor.GetKeySpan())
+	source.SpanRules = rules.clipRules(source.Descriptor.GetKeySpan())
 	merged.addSourceState(source)
 	machine.results.addSourceResults(decoded)
 	machine.results.clearValueHashes(merged.GCThreshold)
@@ -80,6 +80,7 @@ func (state *State) addSourceState(source *State) {
 		}
 	}
 	state.Seals = state.Seals.AppendSet(source.Seals)
+	state.Retention = state.Retention.AppendSet(source.Retention, source.Descriptor.Start)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)
 	state.SealRemovals = slices.Concat(state.SealRemovals, source.SealRemovals)
 	slices.SortStableFunc(state.SealRemovals, func(left, right *shardpb.SealRemoval) int { return bytes.Compare(left.Start, right.Start) })

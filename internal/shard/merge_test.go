@@ -295,6 +295,7 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"pending_splits":               nil, // TestSplitRules
 	"highest_timestamp":            nil, // TestMergeStepIsStampedAboveTheSource
 	"seal_blocks":                  nil, // TestMergeJoinsSeals
+	"retention_blocks":             nil, // simulation.TestInnermostPolicyGovernsAcrossSplitsMergesAndRestarts
 	"gc_threshold":                 new(inheritField("20", "30", "30")),
 	"requested_gc_threshold":       new(inheritField("20", "30", "30")),
 	"read_threshold":               new(inheritField("20", "", "20")),
@@ -405,7 +406,7 @@ func TestMergeSnapshotAndSplitHandleEveryMetadataField(t *testing.T) {
 		fixture := newFieldFixture(t)
 		for shardID, text := range map[uint64]string{firstShardID: rule.target, firstShardID + 1: rule.source} {
 			metadata := replaceField(t, fixture.getMetadata(shardID), field, text)
-			fixture.machines[shardID] = newMachine(fixture.machines[shardID].tree, metadata, sealedResults{}, nil)
+			fixture.machines[shardID] = newMachine(fixture.machines[shardID].tree, metadata, sealedResults{}, SpanRules{})
 		}
 		requireField := func(shardID uint64, expected string) {
 			actual := fixture.getMetadata(shardID)

@@ -7,8 +7,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/lsm"
-	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -46,6 +44,10 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 
 // resolveSeals applies the part of a write that changes seals, and has committed at commit.
 func (state *State) resolveSeals(part *pb.WriteRequest, commit hlc.Timestamp) {
+	if part.SealChange.GetRetention() != nil {
+		state.resolveRetention(part.SealChange, commit)
+		return
+	}
 	spans, timestamp := state.clipSpans(shardpb.ListSpans(part)), state.HighestTimestamp
 	name := getSealName(part, commit)
 	switch {
@@ -96,6 +98,9 @@ func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 	spans, change := state.clipSpans(shardpb.ListSpans(request)), request.SealChange
 	fence := hlc.Timestamp(max(request.Purge.GetFence().GetToken(), change.GetFence()))
 	switch {
+	case change.GetRetention() != nil:
+		_, failure := state.CheckRetentionChange(change)
+		return failure
 	case shardpb.AddsSeals(request):
 		if state.hasSealRemovalAfter(spans, fence) {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
@@ -111,7 +116,7 @@ func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 func (state *State) indexSealingParts() {
 	state.sealingParts = nil
 	for _, prepared := range state.Prepared {
-		if shardpb.ChangesSeals(prepared.Part) {
+		if shardpb.ChangesSeals(prepared.Part) && prepared.Part.SealChange.GetRetention() == nil {
 			state.sealingParts = append(state.sealingParts, prepared)
 		}
 	}
@@ -139,6 +144,9 @@ func (state *State) NewSealingConflict() *pb.Error {
 // CheckSealConflict returns the error of a write whose result depends on an unresolved change of seals, or nil.
 // No result is stored for it, so a leader need not log the write.
 func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
+	if change := request.GetSealChange(); change.GetRetention() != nil {
+		return state.CheckRetentionConflict(change.Span.GetKeySpan())
+	}
 	if len(state.sealingParts) == 0 {
 		return nil
 	}
@@ -175,13 +183,4 @@ func (state *State) putsSealedKey(request *pb.WriteRequest) bool {
 	return state.Seals != nil && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
 		return !next.Delete && state.Seals.ContainsKey(next.Key)
 	})
-}
-
-// importSeals returns the seals of a checkpoint. Those of an installed snapshot are in its metadata, and others in segments.
-func importSeals(segments []*lsm.MetadataSegment, metadata *shardpb.Metadata) (*sealset.Set, error) {
-	segments = slices.Clip(segments)
-	for _, data := range metadata.SealBlocks {
-		segments = append(segments, sealset.NewSegment(data))
-	}
-	return sealset.ImportSegments(segments)
 }

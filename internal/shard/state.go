@@ -6,7 +6,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -65,9 +64,8 @@ type State struct {
 	Merge *shardpb.Merge
 	// Boundary may be nil.
 	Boundary *shardpb.Boundary
-	// Seals holds the keys of the shard whose puts are refused.
-	Seals *sealset.Set
-	// SealRemovals cover the recent removals of seals, in the order of their starts.
+	SpanRules
+	// SealRemovals cover the recent removals of seals and retention policies, in the order of their starts.
 	// SealRemovalTimestamp is that of the last removal that they do not cover.
 	SealRemovals         []*shardpb.SealRemoval
 	SealRemovalTimestamp hlc.Timestamp

@@ -16,6 +16,7 @@ type history struct {
 	reads       []checker.Read
 	sealChanges []*checker.SealChange
 	loads       []*checker.Load
+	retention   retentionHistory
 	// purgeIDs are those of the acknowledged purges.
 	purgeIDs []string
 	// acknowledged are the successful writes, in order of their responses.
@@ -33,7 +34,9 @@ type history struct {
 }
 
 func newHistory() history {
-	return history{cutoffs: newCutoffObservations(), markers: map[marker]checker.ValueHash{}}
+	return history{
+		cutoffs: newCutoffObservations(), markers: map[marker]checker.ValueHash{}, retention: retentionHistory{isRecorded: map[string]bool{}},
+	}
 }
 
 func (history *history) export() checker.History {

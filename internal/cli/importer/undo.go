@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -24,6 +25,23 @@ type Undo struct {
 	Spans []keyspan.Span
 	// AsOf is the timestamp at which the rows are read.
 	AsOf client.Timestamp
+	// steps, unless it is empty, has one Undo for each purge. Spans and AsOf then cover them all.
+	steps []*Undo
+	// omitsSurvivors leaves out the rows above the purge's cutoff.
+	omitsSurvivors bool
+}
+
+// PlanPolicyUndo is PlanUndo for purges of one retention policy, oldest first.
+func (importer *Importer) PlanPolicyUndo(purges ...*pb.Purge) *Undo {
+	undo := importer.PlanUndo(purges[0])
+	undo.omitsSurvivors = true
+	for _, purge := range purges {
+		step := importer.PlanUndo(purge)
+		step.omitsSurvivors = true
+		undo.steps, undo.Spans = append(undo.steps, step), append(undo.Spans, step.Spans...)
+	}
+	undo.Spans = keyspan.Merge(undo.Spans)
+	return undo
 }
 
 // PlanUndo changes nothing.
@@ -79,15 +97,26 @@ func (undo *Undo) listSeals(ctx context.Context, spans []keyspan.Span) (seals []
 // Run marks the receipt undone, and then loads the rows. It exempts every purge that is already undone.
 func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	importer := undo.importer
-	undonePurgeIDs, err := importer.Cluster.MarkPurgeUndone(ctx, undo.purge.Id)
-	if err != nil {
-		return Progress{}, fmt.Errorf("mark purge %s undone: %w", undo.purge.Id, err)
+	steps := undo.steps
+	if len(steps) == 0 {
+		steps = []*Undo{undo}
+	}
+	undonePurgeIDs := make([][]string, len(steps))
+	var err error
+	for index, step := range slices.Backward(steps) { // A later purge also covers the rows of the earlier ones.
+		undonePurgeIDs[index], err = importer.Cluster.MarkPurgeUndone(ctx, step.purge.Id)
+		if err != nil {
+			return Progress{}, fmt.Errorf("mark purge %s undone: %w", step.purge.Id, err)
+		}
 	}
 	defer importer.startTemporaryJobs(ctx, undo.Spans, undo.AsOf)()
 	shared := newLoader(importer.Cluster.Load, maxStreamCount, importer.BytesPerSecond, importer.OnProgress)
-	err = undo.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
-		return shared.loadStream(ctx, rows, client.LoadOptions{AsOf: undo.AsOf, UndonePurgeIDs: undonePurgeIDs}, false)
-	})
+	for index := 0; index < len(steps) && err == nil; index++ {
+		options := client.LoadOptions{AsOf: steps[index].AsOf, UndonePurgeIDs: undonePurgeIDs[index]}
+		err = steps[index].scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
+			return shared.loadStream(ctx, rows, options, false)
+		})
+	}
 	if err != nil {
 		err = fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
 	}
@@ -108,6 +137,9 @@ func (undo *Undo) scanInParallel(ctx context.Context, isKeysOnly bool,
 	scanParts := func(yield func(client.Row, error) bool) {
 		for part := range queue {
 			for row, err := range undo.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
+				if err == nil && undo.omitsSurvivors && uint64(row.Timestamp) > undo.purge.Cutoff {
+					continue
+				}
 				if !yield(row, err) {
 					return
 				}

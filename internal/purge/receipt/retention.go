@@ -56,6 +56,7 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval) {
 		service.checkLegacyNames()
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
+			service.startReplacement()
 			service.readRunningTime(func(elapsed time.Duration) {
 				service.markErasure(elapsed)
 				service.expireRows(elapsed)

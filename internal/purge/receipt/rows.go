@@ -90,6 +90,7 @@ func splitReceipt(receipt *shardpb.Receipt) (parts []*shardpb.Receipt) {
 		parts = append(parts, &shardpb.Receipt{
 			Id: receipt.Id, Spans: spans, Keys: keys, Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name,
 			Principal: receipt.Principal, ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
+			PolicyId: receipt.PolicyId,
 		})
 	}
 	for _, spans := range splitBySize(shardpb.MergeSpans(receipt.Spans), (*pb.Span).SizeVT) {
@@ -122,6 +123,9 @@ func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
 	for number, part := range slices.Backward(splitReceipt(receipt)) {
 		partID := fmt.Sprintf("%s/%04d", purgeID, number)
 		rows = append(rows, makeSpanRow(partID, part), &pb.Mutation{Key: MakePartKey(partID), Value: shardpb.MustMarshal(part)})
+	}
+	if receipt.PolicyId != "" {
+		rows = append(rows, &pb.Mutation{Key: []byte(unreplacedPrefix + purgeID)})
 	}
 	if receipt.Name != "" {
 		rows = append(rows, &pb.Mutation{Key: NameRow.MakeKey(receipt.Name), Value: []byte(purgeID)})

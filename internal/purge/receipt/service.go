@@ -55,6 +55,7 @@ type Service struct {
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime
 	isExpiring    bool
+	isReplacing   bool
 	partialExpiry partialExpiry
 	undone        undoneCache
 	stats         Stats

@@ -34,10 +34,11 @@ const (
 type sealChange struct {
 	service   *Service
 	user      string
-	request   *pb.SealRequest
-	isRemoval bool
-	// name is empty for a removal of all seals.
-	name string
+	operation *pb.SealChange
+	// admit, unless it is nil, runs before each write, and may complete operation.
+	admit func(done func(*pb.Error))
+	// hasCallerID is set if firstID derives from the caller's.
+	hasCallerID bool
 	// firstID has the sequence 1.
 	firstID    *pb.RequestId
 	abortCount int
@@ -66,16 +67,23 @@ func (change *sealChange) tryID(sequence uint64) {
 			change.finish(&pb.Response{Error: failure})
 		case result != nil:
 			change.finish(result)
-		default:
+		case change.admit == nil:
 			change.sendWrite(sequence + skippedCount)
+		default:
+			change.admit(func(failure *pb.Error) {
+				if failure != nil {
+					change.finish(&pb.Response{Error: failure})
+				} else {
+					change.sendWrite(sequence + skippedCount)
+				}
+			})
 		}
 	})
 }
 
 func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
-	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.request.Fence.Token, Name: change.name}
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
-	return &pb.WriteRequest{Id: id, SealChange: operation}
+	return &pb.WriteRequest{Id: id, SealChange: proto.CloneOf(change.operation)}
 }
 
 // sendWrite sends the write with sequence. All lower sequences must have aborted.
@@ -100,8 +108,8 @@ func (change *sealChange) sendWrite(sequence uint64) {
 func (change *sealChange) finish(result *pb.Response) {
 	switch code := result.Error.GetCode(); {
 	case result.Error == nil:
-		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp, Name: change.name}, nil)
-	case change.request.Id == nil && requestid.RequiresLaterID(result.Error, change.firstID):
+		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp, Name: change.operation.Name}, nil)
+	case !change.hasCallerID && requestid.RequiresLaterID(result.Error, change.firstID):
 		change.firstID = change.service.options.RequestIDs.DeriveID(nil)
 		change.firstID.Timestamp = result.Error.Timestamp
 		change.tryID(1)
@@ -143,16 +151,10 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 		done(nil, refusal)
 		return
 	}
-	change := &sealChange{service: service, user: user, request: request, isRemoval: isRemoval, done: done}
-	change.firstID = service.options.RequestIDs.DeriveID(request.Id)
-	if id := request.Id; id != nil {
-		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval, Name: request.Name}
-		hash := sha256.Sum256(shardpb.MustMarshal(&pb.WriteRequest{Id: id, SealChange: operation}))
-		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
-	}
-	change.name = request.Name
+	operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval, Fence: request.Fence.Token, Name: request.Name}
+	change := service.newChange(user, request.Id, operation, done)
 	if request.Name == "" && !isRemoval { // Every attempt of the call derives the same name.
-		change.name = fmt.Sprintf("seal-%016x", change.firstID.ClientId)
+		operation.Name = fmt.Sprintf("seal-%016x", change.firstID.ClientId)
 	}
 	// This also keeps a change that an unavailable shard would abort from holding back puts on the others.
 	service.FindCutoff([]*pb.Span{request.Span}, func(_ uint64, failure *pb.Error) {
@@ -162,4 +164,27 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 		}
 		change.tryID(1)
 	})
+}
+
+// CommitChange commits operation at most once for the call with id, which may be nil. Unless an earlier attempt has a result,
+// it first calls admit, which may complete operation.
+func (service *Service) CommitChange(user string, id *pb.RequestId, operation *pb.SealChange, admit func(done func(*pb.Error)),
+	done func(*pb.SealResponse, *pb.Error),
+) {
+	change := service.newChange(user, id, operation, done)
+	change.admit = admit
+	change.tryID(1)
+}
+
+func (service *Service) newChange(user string, id *pb.RequestId, operation *pb.SealChange, done func(*pb.SealResponse, *pb.Error),
+) *sealChange {
+	change := &sealChange{service: service, user: user, operation: operation, hasCallerID: id != nil, done: done}
+	change.firstID = service.options.RequestIDs.DeriveID(id)
+	if id != nil {
+		unfenced := proto.CloneOf(operation)
+		unfenced.Fence = 0
+		hash := sha256.Sum256(shardpb.MustMarshal(&pb.WriteRequest{Id: id, SealChange: unfenced}))
+		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
+	}
+	return change
 }

@@ -19,7 +19,9 @@ func (server *Server) issueFence(ctx context.Context, sealSpans []*pb.Span) (*pb
 	if failure := (&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: sealSpans}}).Validate(); failure != nil {
 		return nil, failure
 	}
-	if denial := server.authorizeSeals(guard.GetCaller(ctx), sealSpans); denial != nil {
+	caller := guard.GetCaller(ctx)
+	mayChangeRetention := len(sealSpans) == 1 && server.authorizeRetention(caller, sealSpans[0], false) == nil
+	if denial := server.authorizeSeals(caller, sealSpans); denial != nil && !mayChangeRetention {
 		return nil, denial
 	}
 	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.Fence, *pb.Error)) { server.Node.Purges.Seals.IssueSealFence(sealSpans, done) })

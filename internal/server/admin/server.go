@@ -1,4 +1,4 @@
-// Package admin implements the Admin, Fleet, Purges, Loads, Roles, RateLimits and Health services.
+// Package admin implements the Admin, Fleet, Purges, Loads, Retention, Roles, RateLimits and Health services.
 // Each service's file declares its guards.
 package admin
 
@@ -26,6 +26,7 @@ func (server *Server) RegisterServices() {
 	purges := &purgeService{server: server, catalog: server.NewPurgeCatalog()}
 	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
 	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
+	pb.RegisterRetentionServer(newRegistrar(retentionMethods), &retentionService{server: server, purges: purges})
 	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
 	pb.RegisterRateLimitsServer(newRegistrar(rateLimitMethods), &rateLimitService{server: server})
 	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{poller: healthPoller{getStatus: server.getServingStatus}})

@@ -30,10 +30,10 @@ func IsSealing(request *pb.WriteRequest) bool {
 
 // AddsSeals reports whether request, or a part of it, is a purge with a seal or the creation of one.
 func AddsSeals(request *pb.WriteRequest) bool {
-	return IsSealing(request) || request.GetSealChange() != nil && !request.SealChange.IsRemoval
+	return IsSealing(request) || request.GetSealChange() != nil && !request.SealChange.IsRemoval && request.SealChange.Retention == nil
 }
 
-// ChangesSeals reports whether request, or a part of it, seals or unseals ListSpans when it commits.
+// ChangesSeals reports whether request, or a part of it, seals or unseals ListSpans when it commits, or changes their retention.
 func ChangesSeals(request *pb.WriteRequest) bool {
 	return IsSealing(request) || request.GetSealChange() != nil
 }
@@ -80,7 +80,9 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	}
 	if change := request.GetSealChange(); change != nil {
 		if clipped := change.Span.GetKeySpan().Intersect(span); !clipped.IsEmpty() {
-			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Name: change.Name}
+			part.SealChange = &pb.SealChange{
+				Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Name: change.Name, Retention: change.Retention,
+			}
 		}
 	}
 	if len(part.Mutations)+len(part.RangeDeletes) == 0 && part.SealChange == nil {
@@ -180,7 +182,7 @@ func (receipt *Receipt) ToPurge() *pb.Purge {
 	return &pb.Purge{
 		Id: receipt.GetPurgeID(), Name: receipt.Name, Principal: receipt.Principal, Spans: receipt.Spans, Keys: receipt.Keys,
 		Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, ErasureDeadline: receipt.ErasureDeadline,
-		RecoveryIds: receipt.RecoveryIds,
+		RecoveryIds: receipt.RecoveryIds, PolicyId: receipt.PolicyId,
 	}
 }
 

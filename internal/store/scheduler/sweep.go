@@ -97,7 +97,7 @@ func (scheduler *Scheduler) measureShards(shards []Shard) {
 		results, tree := machine.GetResultStats(), machine.GetTree().GetStats()
 		tombstoneBytes, unpublishedBytes := machine.GetTree().EstimateTombstoneBytes()
 		usage := shardUsage{shardCount: 1, resultBytes: results.MemoryBytes, tombstoneBytes: tombstoneBytes, tableBytes: tree.TableBytes}
-		usage.sealBytes = local.Replica.GetState().Seals.GetMemoryBytes()
+		usage.sealBytes = local.Replica.GetState().GetRuleMemoryBytes()
 		if !local.isCompacting {
 			usage.garbageBytes = tree.GarbageBytes
 		}

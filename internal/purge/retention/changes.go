@@ -1,0 +1,102 @@
+// Package retention changes the retention policies, which the shards store, and removes the rows that they make due.
+// journal/retention.md has the design.
+package retention
+
+import (
+	"cmp"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge/limit"
+	"github.com/wilvane/tidemark/internal/purge/seal"
+	"github.com/wilvane/tidemark/internal/shard/retentionset"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+// Service changes policies for the calls that its node receives. It belongs to the node's loop.
+type Service struct {
+	Clock             *hlc.Clock
+	Coordinator       *coordinator.Coordinator
+	Seals             *seal.Service
+	Limits            *limit.Checker
+	GetClusterVersion func() uint32
+}
+
+// CheckEnabled fails until the cluster has the version of retention policies.
+func (service *Service) CheckEnabled() *pb.Error {
+	if actual := service.GetClusterVersion(); !version.RetentionPolicies.IsEnabled(actual) {
+		return pb.NewInvalidError("the cluster version is %d, and retention policies need %d: finalize the upgrade", actual, version.RetentionPolicies)
+	}
+	return nil
+}
+
+// Change is one call that sets or removes a policy.
+type Change struct {
+	User string
+	// Request is valid.
+	Request   *pb.ChangeRetentionRequest
+	IsRemoval bool
+	// Keep is that of Request, or zero.
+	Keep time.Duration
+}
+
+// ChangePolicy applies call to all shards of its span or to none.
+func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionResponse, *pb.Error)) {
+	request := call.Request
+	if refusal := cmp.Or(service.CheckEnabled(), pb.RequireFence(request)); refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	change := &pb.SealChange{
+		Span: request.Span, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
+		Retention: &pb.RetentionChange{Span: request.Span, KeepNanoseconds: uint64(call.Keep)},
+	}
+	if request.IsDryRun {
+		service.admitChange(request, change, done)
+		return
+	}
+	admit := func(done func(*pb.Error)) {
+		service.admitChange(request, change, func(_ *pb.ChangeRetentionResponse, failure *pb.Error) { done(failure) })
+	}
+	service.Seals.CommitChange(call.User, request.Id, change, admit, func(committed *pb.SealResponse, failure *pb.Error) {
+		response := new(pb.ChangeRetentionResponse)
+		if failure == nil && !call.IsRemoval {
+			response.Policy = retentionset.Policy{Span: request.Span.GetKeySpan(), Keep: call.Keep, Timestamp: hlc.Timestamp(committed.Timestamp)}.ToProto()
+		}
+		done(response, failure)
+	})
+}
+
+// admitChange checks change against the stored policies and the limits of a purge, and sets its is_shortening.
+func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *pb.SealChange, done func(*pb.ChangeRetentionResponse, *pb.Error)) {
+	service.Coordinator.CheckRetentionChange(change, func(effect *coordinatorpb.RetentionEffect, failure *pb.Error) {
+		response := &pb.ChangeRetentionResponse{HasPolicy: effect.GetPolicyId() != ""}
+		change.Retention.IsShortening = effect.GetIsShortening()
+		switch {
+		case failure != nil:
+			done(nil, failure)
+		case request.IfPolicyId != "" && request.IfPolicyId != effect.PolicyId:
+			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the span has the policy %q, expected %q", effect.PolicyId, request.IfPolicyId))
+		case !effect.IsShortening:
+			done(response, nil)
+		case request.RefusesShortening:
+			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the change shortens the retention of the span, and refuses_shortening is set"))
+		default:
+			cutoff := subtractAge(service.Clock.GetPhysicalTime(), time.Duration(effect.KeepNanoseconds))
+			response.Cutoff = uint64(cutoff)
+			if request.AllowLarge {
+				done(response, nil)
+			} else {
+				service.Limits.CheckLimits([]*pb.Span{request.Span}, cutoff, func(failure *pb.Error) { done(response, failure) })
+			}
+		}
+	})
+}
+
+// subtractAge returns the timestamp that is age old at now, or the lowest valid cutoff.
+func subtractAge(now hlc.Timestamp, age time.Duration) hlc.Timestamp {
+	return max(now-min(now, hlc.Timestamp(age)), hlc.MinOrigin)
+}

@@ -1,0 +1,244 @@
+package retention
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard/retentionset"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// defaultMinPeriod leaves half of the permitted lag for the clock offset, the tick, the search and the delete.
+	defaultMinPeriod = retentionset.MinLag / 2
+	ticksPerPeriod   = 5
+	// clockStepDelay is how long a forward step of most clocks must last before rows age by it.
+	clockStepDelay = time.Hour
+	// maxActivePassCount bounds the passes that wait for their deletes. Only one searches at a time.
+	maxActivePassCount = 16
+)
+
+// EnforcerOptions configures an Enforcer.
+type EnforcerOptions struct {
+	// MinPeriod separates the passes of the lowest lag class. Zero means defaultMinPeriod.
+	MinPeriod   time.Duration
+	Loop        env.Loop
+	Executor    env.Executor
+	Clock       *hlc.Clock
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Logger      *slog.Logger
+}
+
+// Stats describes the policies of the shards that a node leads.
+type Stats struct {
+	// PolicyCount counts a policy once for each of its shards.
+	PolicyCount int
+	// OverdueShardCount is the number of shards that may have a row which has been due for longer than its policy permits.
+	OverdueShardCount int
+	PurgeCount        uint64
+}
+
+// Enforcer removes the due rows of the shards that its node leads. It belongs to the node's loop.
+type Enforcer struct {
+	options    EnforcerOptions
+	clockSteps hlc.StepFilter
+	// passes are in key order, and then by class.
+	passes      []*pass
+	replicas    []*replica.Replica
+	isSearching bool
+	activeCount int
+	stats       Stats
+}
+
+type passKey struct {
+	shardID identity.ShardID
+	class   int
+}
+
+// searchVersion changes when a merge or a new policy may have made rows due.
+type searchVersion struct {
+	mergeGeneration uint64
+	lastChange      hlc.Timestamp
+}
+
+// pass is the periodic work for one lag class of one shard, while this node leads it.
+type pass struct {
+	passKey
+	leader *replica.Replica
+	search search
+	// version is that of the shard when the search began.
+	version searchVersion
+	// deadline is the monotonic time at which the shard becomes overdue, unless a search finishes.
+	deadline time.Duration
+	// nextDeadline replaces it when the present search finishes.
+	nextDeadline time.Duration
+	// isActive is set during a step, and hasFailed from a failed step until the next tick.
+	isActive, hasFailed bool
+}
+
+// StartEnforcer is called before the loop runs.
+func StartEnforcer(options EnforcerOptions) *Enforcer {
+	options.MinPeriod = cmp.Or(options.MinPeriod, defaultMinPeriod)
+	enforcer := &Enforcer{options: options}
+	options.Loop.Post(enforcer.runTick)
+	return enforcer
+}
+
+// GetStats returns the values of the last tick.
+func (enforcer *Enforcer) GetStats() Stats { return enforcer.stats }
+
+// getSafeTime returns a time that no right clock was behind when it stamped a row, or zero without the peers' median time.
+func (enforcer *Enforcer) getSafeTime() hlc.Timestamp {
+	clock := enforcer.options.Clock
+	if !clock.HasReference() {
+		return 0
+	}
+	return min(enforcer.clockSteps.GetTime(clock, clockStepDelay), clock.GetReferenceTime()).Add(-2 * clock.GetMaxOffset())
+}
+
+func (enforcer *Enforcer) runTick() {
+	options := &enforcer.options
+	options.Loop.Schedule(options.MinPeriod/ticksPerPeriod, enforcer.runTick)
+	safeTime, now := enforcer.getSafeTime(), options.Loop.GetMonotonicTime()
+	enforcer.updatePasses(now)
+	enforcer.stats.OverdueShardCount = 0
+	var overdueShardID identity.ShardID
+	for _, next := range enforcer.passes {
+		if now > next.deadline && next.shardID != overdueShardID {
+			overdueShardID = next.shardID
+			enforcer.stats.OverdueShardCount++
+		}
+		if safeTime != 0 && !next.isActive {
+			next.hasFailed = false
+			next.scheduleSearch(safeTime, now, options.MinPeriod<<next.class)
+		}
+	}
+	enforcer.startStep()
+}
+
+// updatePasses keeps one pass for each lag class of each shard that the node leads.
+func (enforcer *Enforcer) updatePasses(now time.Duration) {
+	existing := make(map[passKey]*pass, len(enforcer.passes))
+	for _, next := range enforcer.passes {
+		existing[next.passKey] = next
+	}
+	enforcer.passes, enforcer.stats.PolicyCount = nil, 0
+	enforcer.replicas = enforcer.options.Store.AppendReplicas(enforcer.replicas[:0])
+	defer clear(enforcer.replicas)
+	for _, local := range enforcer.replicas {
+		policies := local.GetState().Retention
+		if policies == nil || !local.IsLeader() {
+			continue
+		}
+		enforcer.stats.PolicyCount += policies.GetCount()
+		for class := range retentionset.ClassCount {
+			if policies.GetClassSummary(class).ShortestKeep == 0 {
+				continue
+			}
+			key := passKey{local.GetShardID(), class}
+			next := existing[key]
+			if next == nil {
+				next = &pass{passKey: key, search: search{isFinished: true}, deadline: now + enforcer.options.MinPeriod<<class}
+			}
+			next.leader, enforcer.passes = local, append(enforcer.passes, next)
+		}
+	}
+}
+
+// scheduleSearch begins a search once for each period, and for each searchVersion. The times are the same for every
+// leader of the shard, so a new one finds no row that its predecessor has left, and logs no further delete.
+func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, now, period time.Duration) {
+	const phaseCount = 64
+	phase := hlc.Timestamp(period) / phaseCount * hlc.Timestamp(uint64(pass.shardID)*37%phaseCount)
+	elapsed, state := (safeTime+phase)%hlc.Timestamp(period), pass.leader.GetState()
+	version := searchVersion{state.Descriptor.GetMergeGeneration(), state.Retention.GetClassSummary(pass.class).LastChange}
+	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version) || safeTime < pass.search.time {
+		next := search{class: pass.class, time: safeTime - elapsed}
+		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration {
+			next.changedAfter = pass.version.lastChange
+		}
+		pass.search, pass.version = next, version
+		pass.nextDeadline = now - time.Duration(elapsed) + 2*period
+	}
+}
+
+// startStep continues the search with the earliest deadline.
+func (enforcer *Enforcer) startStep() {
+	if enforcer.isSearching || enforcer.activeCount == maxActivePassCount || !enforcer.options.Clock.HasReference() {
+		return
+	}
+	var chosen *pass
+	for _, next := range enforcer.passes {
+		if !next.search.isFinished && !next.isActive && !next.hasFailed && (chosen == nil || next.deadline < chosen.deadline) {
+			chosen = next
+		}
+	}
+	if chosen == nil {
+		return
+	}
+	enforcer.isSearching, chosen.isActive = true, true
+	enforcer.activeCount++
+	options, machine, advanced := &enforcer.options, chosen.leader.GetMachine(), chosen.search
+	var due []dueRegion
+	env.RunTask(options.Executor, options.Loop, env.TaskInspect, func() (err error) {
+		state, view := machine.GetState(), machine.GetTree().AcquireView()
+		if view == nil {
+			return lsm.ErrClosed
+		}
+		defer view.Release()
+		due, err = advanced.runStep(view, state)
+		return err
+	}, func(err error) {
+		enforcer.isSearching = false
+		if err != nil {
+			chosen.hasFailed = true
+			options.Store.Scrubber.ReportStorageError(machine, err)
+		}
+		enforcer.deleteRegions(chosen, due, advanced)
+	})
+}
+
+// deleteRegions sends one write for each region. If all succeed, the pass continues from advanced.
+func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced search) {
+	remainingCount := len(due) + 1
+	finishOne := func() {
+		remainingCount--
+		if remainingCount > 0 {
+			return
+		}
+		active.isActive = false
+		enforcer.activeCount--
+		if !active.hasFailed {
+			active.search = advanced
+		}
+		if active.search.isFinished {
+			active.deadline = active.nextDeadline
+		}
+		enforcer.startStep()
+	}
+	for _, region := range due {
+		write := &pb.WriteRequest{
+			RangeDeletes: []*pb.Span{pb.NewSpan(region.span)}, Cutoff: uint64(region.cutoff), Purge: &pb.PurgeOptions{PolicyId: region.policyID},
+		}
+		enforcer.options.Coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
+			if response.Error == nil {
+				enforcer.stats.PurgeCount++
+			} else if !active.hasFailed {
+				active.hasFailed = true
+				enforcer.options.Logger.Info("a delete of a retention policy will be retried", "shard", active.shardID, "code", response.Error.Code)
+			}
+			finishOne()
+		})
+	}
+	finishOne()
+	enforcer.startStep()
+}

@@ -1,0 +1,75 @@
+package retention
+
+import (
+	"bytes"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// One step of a search ends at either limit, so that a pass with an earlier deadline waits only briefly.
+const (
+	maxStepRowCount    = 1 << 15
+	maxStepDeleteCount = 256
+)
+
+// dueRegion is a span that one policy governs, and that has a row at or below cutoff.
+type dueRegion struct {
+	span     keyspan.Span
+	cutoff   hlc.Timestamp
+	policyID string
+}
+
+// search finds the due regions of one lag class in one shard, in steps.
+type search struct {
+	class int
+	// time is that from which the ages are measured.
+	time hlc.Timestamp
+	// changedAfter excludes the policies with a timestamp at or below it.
+	changedAfter hlc.Timestamp
+	// The regions below regionStart are finished, and no row from there to nextKey is due.
+	regionStart, nextKey []byte
+	isFinished           bool
+}
+
+// runStep continues the search in a view that has every write of state. It may block.
+func (search *search) runStep(view *lsm.View, state *shard.State) (due []dueRegion, _ error) {
+	remaining := keyspan.Span{Start: search.regionStart}.Intersect(state.Descriptor.GetKeySpan())
+	if remaining.IsEmpty() {
+		search.isFinished = true
+		return nil, nil
+	}
+	maxCutoff, rowBudget := subtractAge(search.time, state.Retention.GetClassSummary(search.class).ShortestKeep), maxStepRowCount
+	finder := view.NewOldRowFinder(maxCutoff, max(state.HighestTimestamp, view.GetGCThreshold()))
+	for region, policy := range state.Retention.ListRegions(remaining) {
+		cutoff := subtractAge(search.time, policy.Keep)
+		isSelected := policy.Keep != 0 && policy.GetClass() == search.class && policy.Timestamp > search.changedAfter
+		if !isSelected || !region.EndsAfter(search.nextKey) || cutoff == hlc.MinOrigin {
+			continue
+		}
+		search.regionStart = region.Start
+		for isFound := false; !isFound && region.EndsAfter(search.nextKey); {
+			if rowBudget <= 0 || len(due) == maxStepDeleteCount {
+				return due, nil
+			}
+			var resumeKey []byte
+			var err error
+			isFound, resumeKey, err = finder.SearchSpan(keyspan.Span{Start: search.nextKey}.Intersect(region), cutoff, &rowBudget)
+			switch {
+			case err != nil:
+				return nil, err
+			case isFound:
+				due = append(due, dueRegion{keyspan.Span{Start: bytes.Clone(region.Start), End: bytes.Clone(region.End)}, cutoff, policy.GetID()})
+			case resumeKey == nil:
+				search.isFinished = true
+				return due, nil
+			default:
+				search.nextKey = resumeKey
+			}
+		}
+	}
+	search.isFinished = true
+	return due, nil
+}
