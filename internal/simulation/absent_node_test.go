@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -161,6 +162,9 @@ func TestErasedReceiptsAreTrueWhileNodesAreAbsent(t *testing.T) {
 				if absent := drawElement(scenario.random, scenario.machines[founderCount-1:]...); seed%2 == 0 {
 					absent.kill(forever)
 				} else { // It keeps receiving entries and snapshots.
+					if scenario.findShard(identity.DirectoryShardID).infos[absent.id].IsLeader { // It would stay the leader, and answer no call.
+						scenario.transferLeader(identity.DirectoryShardID, scenario.machines[0])
+					}
 					resume := scenario.dropChannel(transport.ChannelRPC, []*machine{absent}, scenario.machines)
 					defer resume()
 				}
