@@ -2,7 +2,7 @@ package shard
 
 import "github.com/wilvane/tidemark/internal/hlc"
 
-// SummarizeMetadata returns a checkpoint's metadata without its cross-shard writes, receipts, seals and
+// SummarizeMetadata returns a checkpoint's metadata without its cross-shard writes, receipts, seals, policies and
 // deduplication results, whose size has no bound, and the erasure watermark of those writes.
 func SummarizeMetadata(metadata []byte) (summary []byte, unresolvedWatermark hlc.Timestamp, err error) {
 	decoded, err := DecodeMetadata(metadata)
@@ -11,7 +11,7 @@ func SummarizeMetadata(metadata []byte) (summary []byte, unresolvedWatermark hlc
 	}
 	unresolvedWatermark = importState(decoded).GetUnresolvedWatermark()
 	decoded.Prepared, decoded.Pending, decoded.Receipts, decoded.Clients, decoded.SealBlocks = nil, nil, nil, nil, nil
-	decoded.SealRemovals = nil
+	decoded.SealRemovals, decoded.RetentionBlocks = nil, nil
 	summary, err = decoded.MarshalVT()
 	return summary, unresolvedWatermark, err
 }
