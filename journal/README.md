@@ -32,6 +32,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Erasing by replacing blocks](table-revisions.md)
 - [Seals](seals.md)
+- [Retention policies](retention.md)
 - [Fences against delayed changes](fences.md)
 - [Required fences and claims](required-fences-and-claims.md)
 - [Receipts of point deletes](receipts-of-point-deletes.md)

@@ -122,7 +122,9 @@ func TestDelayedPurgeOfASupersededPolicyFails(t *testing.T) {
 
 func TestReceiptOfAPolicyReplacesItsErasedOnes(t *testing.T) {
 	t.Parallel()
-	configure := func(parameters *parameters) { parameters.historyDuration, parameters.erasureDeadline = time.Second, 12*time.Second }
+	configure := func(parameters *parameters) {
+		parameters.historyDuration, parameters.erasureDeadline = time.Second, 12*time.Second
+	}
 	runScript(t, 1, configure, func(scenario *scenario) {
 		scenario.setRetention(1, 3, time.Second)
 		scenario.setRetention(3, 5, time.Second)
