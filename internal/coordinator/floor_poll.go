@@ -231,11 +231,6 @@ func (coordinator *Coordinator) handleFloorRequest(_ identity.NodeID, request *c
 	respond func(*coordinatorpb.FloorResponse),
 ) {
 	voters, floor, shardCount := coordinator.options.Store.Voters, hlc.Timestamp(request.Floor), len(request.Shards)/2
-	// Without a poll, repeated scans of idle shards log nothing.
-	if !voters.Host.CanSyncFloor(floor) || request.ReadSpan != nil && voters.Host.SpendsLogBudget(floor) {
-		respond(new(coordinatorpb.FloorResponse))
-		return
-	}
 	voters.Host.RaiseFloor(floor)
 	response := &coordinatorpb.FloorResponse{
 		Checksums: make([]uint64, shardCount), IsLeader: make([]bool, shardCount),

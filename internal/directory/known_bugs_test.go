@@ -24,6 +24,7 @@ func (cluster *testCluster) countReplicasOn(holder *testNode) (count int) {
 
 // fillDisk leaves freeBytes of the disk to the node, and gives the rest to another program's file.
 func (target *testNode) fillDisk(t *testing.T, capacityBytes, freeBytes int64) {
+	require.NoError(t, target.disk.ResizeBallast("data", 0))
 	target.disk.SetCapacity(capacityBytes)
 	usage, err := target.disk.GetDiskUsage("data")
 	require.NoError(t, err)

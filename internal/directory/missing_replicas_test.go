@@ -56,6 +56,7 @@ func TestNoDrainCountsAFullOrStalledDisk(t *testing.T) {
 		"disk stalled": func(target *testNode, hasFault bool) { target.process.SetStalled(env.TaskLog, hasFault) },
 		"disk full": func(target *testNode, hasFault bool) {
 			const capacityBytes = 1 << 30
+			require.NoError(t, target.disk.ResizeBallast("data", 0))
 			target.disk.SetCapacity(capacityBytes)
 			if usage, err := target.disk.GetDiskUsage("data"); assert.NoError(t, err) && hasFault {
 				target.disk.SetCapacity(int64(capacityBytes - usage.AvailableBytes))

@@ -123,7 +123,7 @@ func (manifest *Manifest) continueFile(contents fileContents) error {
 		return errors.Join(fmt.Errorf("continue manifest: %w", err), file.Close())
 	}
 	manifest.file, manifest.end, manifest.segments = file, contents.end, contents.segments.getNumbers()
-	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.end.offset)
+	manifest.rewriteBytes = rewriteRatio * manifest.end.offset
 	manifest.writeSeal()
 	return nil
 }
@@ -182,7 +182,7 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 	if manifest.failure != nil {
 		return manifest.failure
 	}
-	if size := manifest.end.offset; size > manifest.rewriteBytes && size > rewriteRatio*manifest.checkpoints.sumSegmentBytes() {
+	if manifest.isRewriteDue() {
 		// On a full disk, appending may still succeed and free space.
 		if err := manifest.rewriteFile(); errors.Is(err, ErrFailed) {
 			return err
@@ -215,6 +215,21 @@ func (manifest *Manifest) writeSeal() {
 	if seal, err := encodeFrame(nil, manifest.end); err == nil {
 		_, _ = manifest.file.WriteAt(seal, manifest.end.offset) // The commit is durable, even on a full disk.
 	}
+}
+
+// isRewriteDue ignores minRewriteBytes on a disk that has less space than that.
+func (manifest *Manifest) isRewriteDue() bool {
+	size := manifest.end.offset
+	if size <= max(manifest.rewriteBytes, env.DirectBlockBytes) {
+		return false
+	}
+	if size <= minRewriteBytes {
+		usage, err := manifest.fs.GetDiskUsage(manifest.directory)
+		if err != nil || usage.AvailableBytes >= minRewriteBytes {
+			return false
+		}
+	}
+	return size > rewriteRatio*manifest.checkpoints.sumSegmentBytes()
 }
 
 // recordFailure hides the cause from errors.Is, so that callers do not retry after ENOSPC.
@@ -301,7 +316,7 @@ func (manifest *Manifest) rewriteFile() error {
 		_ = manifest.file.Close() // Every write to it was synced.
 	}
 	manifest.file, manifest.end, manifest.segments = file, framePosition{}.skipFrame(frame), segments
-	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.end.offset)
+	manifest.rewriteBytes = rewriteRatio * manifest.end.offset
 	if err = manifest.fs.Rename(temporaryPath, filepath.Join(manifest.directory, FileName)); err == nil {
 		err = manifest.fs.SyncDirectory(manifest.directory)
 	}

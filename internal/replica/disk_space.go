@@ -9,23 +9,19 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// DiskState says what a node has no space for. Only the log budget refuses the commands that finish writes or free space.
+// DiskState says what a node has no space for. Reads and the commands that finish writes or free space are never refused.
 type DiskState struct {
 	// Each applies to the shards that have no live quorum without such nodes. RefusesWrites includes range deletes.
 	RefusesPuts, RefusesPointDeletes, RefusesWrites bool
-	// LimitsLog gives the log a budget, which is a share of AvailableBytes.
-	LimitsLog      bool
-	AvailableBytes int64
+	// IsExhausted is set shortly before the log would wait for space.
+	IsExhausted bool
 }
 
-const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites | flagLogLimited | flagNoEntries
+const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites
 
 // SetDiskState replaces the state of the node's disk.
 func (host *Host) SetDiskState(state DiskState) {
-	host.diskFlags = 0
-	if host.logBudget.update(state, host.Log.GetBytes()); state.LimitsLog {
-		host.diskFlags |= flagLogLimited
-	}
+	host.diskFlags, host.isDiskExhausted = 0, state.IsExhausted
 	if state.RefusesPuts {
 		host.diskFlags |= flagDiskFull
 	}
@@ -40,13 +36,6 @@ func (host *Host) SetDiskState(state DiskState) {
 // RefusesWrites returns that field of the DiskState.
 func (host *Host) RefusesWrites() bool { return host.diskFlags&flagNoWrites != 0 }
 
-func (host *Host) getDiskFlags() messageFlags {
-	if !host.hasLogBudget(0) {
-		return host.diskFlags | flagNoEntries
-	}
-	return host.diskFlags
-}
-
 // findFullNode returns the node of a live replica that reports flag, or zero.
 func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 	replica := leadership.replica
@@ -55,7 +44,7 @@ func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 			return follower.ID.GetNode()
 		}
 	}
-	if replica.host.getDiskFlags()&flag != 0 {
+	if replica.host.diskFlags&flag != 0 {
 		return replica.host.Node
 	}
 	return 0
@@ -67,7 +56,7 @@ func (leadership *leadership) hasQuorumWithSpace(flag messageFlags, needsRespons
 	replica := leadership.replica
 	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
 		if id == replica.id {
-			return replica.host.getDiskFlags()&flag == 0
+			return replica.host.diskFlags&flag == 0
 		}
 		follower := leadership.findFollower(id)
 		return replica.isLive(id) && follower.diskFlags&flag == 0 && (!needsResponse || !follower.needsHeartbeat)
@@ -114,11 +103,14 @@ func (leadership *leadership) leaveFullDisk() *pb.Error {
 	return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is handing over its leadership, because the disk is full")
 }
 
-// skipsAppend reports whether a follower falls behind instead of logging the rows of message, so that it keeps
-// the space for its checkpoints and compactions. It logs them once its shard needs it for a quorum.
+// skipsAppend reports whether a follower falls behind instead of logging the rows of message, so that it keeps its reservations,
+// or any entry, so that it can still vote. It logs them once its shard needs it for a quorum.
 func (host *Host) skipsAppend(message *Message) bool {
-	return host.diskFlags&flagNoPointDeletes != 0 && message.hasFlag(flagQuorumHasSpace) && !message.Shard.IsSystem() &&
-		slices.ContainsFunc(message.Raft.Entries, shard.AddsRows)
+	if host.diskFlags&flagNoPointDeletes == 0 || !message.hasFlag(flagQuorumHasSpace) {
+		return false
+	}
+	entries := message.Raft.Entries
+	return host.isDiskExhausted && len(entries) > 0 || !message.Shard.IsSystem() && slices.ContainsFunc(entries, shard.AddsRows)
 }
 
 // isOutOfSpace reports whether no quorum can rely on candidate: it refuses all writes, or has fallen behind
@@ -151,11 +143,7 @@ func (leadership *leadership) transferToNodeWithSpace() {
 	}
 	replica.requestTick()
 	worstFlag := flagNoWrites
-	if !replica.host.hasLogBudget(0) {
-		worstFlag = flagNoEntries
-	} else if replica.host.isLogLimited() {
-		worstFlag = flagLogLimited
-	} else if replica.host.diskFlags != 0 && leadership.hasQuorumWithSpace(flagDiskFull, false) {
+	if replica.host.diskFlags != 0 && leadership.hasQuorumWithSpace(flagDiskFull, false) {
 		worstFlag = flagDiskFull
 	} else if replica.host.diskFlags&flagNoPointDeletes != 0 && leadership.hasQuorumWithSpace(flagNoPointDeletes, false) {
 		worstFlag |= flagNoPointDeletes
@@ -163,7 +151,7 @@ func (leadership *leadership) transferToNodeWithSpace() {
 	if !leadership.hasQuorumWithSpace(worstFlag, true) {
 		return
 	}
-	acceptsRecentLag := replica.host.isLogLimited() || replica.lag.lag >= lagMemory
+	acceptsRecentLag := replica.host.RefusesWrites() || replica.lag.lag >= lagMemory
 	for _, follower := range leadership.followers {
 		isCandidate := !follower.needsHeartbeat && follower.diskFlags&worstFlag == 0 && (acceptsRecentLag || !follower.hasRecentLag)
 		if isCandidate && replica.TransferLeadership(follower.ID.GetNode()) == nil {

@@ -24,7 +24,7 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
-	flags |= replica.host.getDiskFlags()
+	flags |= replica.host.diskFlags
 	if replica.lag.isLagging() {
 		flags |= flagLagging
 	}

@@ -196,7 +196,7 @@ func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool)
 	if message.Raft.Term <= replica.raft.GetTerm() && (monitor.IsOneWay(node) || monitor.IsDelayed(node)) {
 		return false
 	}
-	return message.Raft.Type != raft.Append || !replica.lag.refusesEntries() && replica.host.hasSpaceForAppend(message.Raft.Entries)
+	return message.Raft.Type != raft.Append || !replica.lag.refusesEntries()
 }
 
 // observeCandidate runs before Raft steps a PreVote or a vote request.

@@ -55,19 +55,9 @@ func (host *Host) RaiseFloor(timestamp hlc.Timestamp) {
 	reserved := max(timestamp.Add(minReservationLead), now.Add(reservationLead))
 	floor.reserved = reserved
 	floor.group.ReplaceState(raftlog.HardState{Term: uint64(reserved)})
-	if !host.isLogLimited() { // Otherwise the record waits for a sync that something needs.
+	if !host.isDiskExhausted { // Otherwise the record waits for a sync that something needs.
 		host.Log.Sync(func() { floor.durable = max(floor.durable, reserved) })
 	}
-}
-
-// CanSyncFloor reports whether SyncFloor of timestamp stays within the log budget.
-func (host *Host) CanSyncFloor(timestamp hlc.Timestamp) bool {
-	return timestamp <= host.floor.durable || host.hasLogBudget(0)
-}
-
-// SpendsLogBudget reports whether SyncFloor of timestamp would be charged to the log budget.
-func (host *Host) SpendsLogBudget(timestamp hlc.Timestamp) bool {
-	return timestamp > host.floor.durable && host.isLogLimited()
 }
 
 // IsFloorDurable reports whether the floor is at or above timestamp after a restart.

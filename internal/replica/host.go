@@ -140,9 +140,9 @@ type Host struct {
 	runningReadCount atomic.Int64
 	readMemory       readMemory
 	isApplyPaused    bool
-	// diskFlags and logBudget hold the DiskState.
-	diskFlags messageFlags
-	logBudget logBudget
+	// diskFlags and isDiskExhausted hold the DiskState.
+	diskFlags       messageFlags
+	isDiskExhausted bool
 
 	// Method values, bound once to avoid an allocation in each cycle.
 	closeBatchesFunc, processChangedFunc, submitAppliesFunc, submitReadsFunc func()

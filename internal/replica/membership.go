@@ -163,11 +163,16 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, bounda
 		done(failure)
 		return
 	}
-	if replica.HasFullDisk() && (replica.host.diskFlags != 0 || !replica.leadership.hasQuorumWithSpace(diskFlags, false)) {
+	// Until the shard splits at the bounds of a hold, no purge frees its space. The split's flush has a reservation.
+	isAtHoldBounds, refusingFlags := replica.state.GCPolicy.HasHoldBounds(keys), diskFlags
+	if isAtHoldBounds {
+		refusingFlags = flagNoWrites
+	}
+	if replica.HasFullDisk() && (replica.host.diskFlags&refusingFlags != 0 || !replica.leadership.hasQuorumWithSpace(refusingFlags, false)) {
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot split: its leader or its quorum has a full disk", replica.shardID))
 		return
 	}
-	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: replica.state.GCPolicy.HasHoldBounds(keys)}
+	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: isAtHoldBounds}
 	// The bound of a hold lasts as long as the hold, because shards with different holds do not merge.
 	if version.ShardMerges.IsEnabled(replica.state.ClusterVersion) && !split.IsAtHoldBounds {
 		split.Boundary = boundary

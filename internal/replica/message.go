@@ -73,8 +73,8 @@ const (
 	flagRejoin                                  // The header has receiverRejoin.
 	flagNoPointDeletes                          // DiskState.RefusesPointDeletes of the sender.
 	flagNoWrites                                // DiskState.RefusesWrites of the sender.
-	flagLogLimited                              // DiskState.LimitsLog of the sender.
-	flagNoEntries                               // The sender's node has spent its log budget.
+	_                                           // Release 0.7.0 sets these two
+	_                                           // only with flagNoWrites.
 	flagRecentLag                               // The sender has lagged within lagMemory.
 	flagQuorumHasSpace                          // On an append: the shard commits without the replicas that refuse point deletes.
 )

@@ -38,7 +38,6 @@ type resourceChecker interface {
 	checkMerge(candidate) *pb.Error
 	checkRequestID(candidate) *pb.Error
 	checkDiskSpace(*pb.WriteRequest) *pb.Error
-	checkLogSpace(candidate) *pb.Error
 	// chargeMemory charges a write unless it refuses it.
 	chargeMemory(write *pb.WriteRequest, isCrossShard bool) *pb.Error
 }
@@ -94,9 +93,6 @@ func findRefusal(view *leaderView, resources resourceChecker, next candidate) (f
 	if failure == nil && rows != nil {
 		failure = resources.checkDiskSpace(rows)
 	}
-	if failure == nil {
-		failure = resources.checkLogSpace(next)
-	}
 	if failure == nil && next.write != nil && !next.isProvisional {
 		failure = resources.checkRequestID(next)
 	}
@@ -146,16 +142,6 @@ func (proposer *proposer) checkRequestID(next candidate) *pb.Error {
 		return proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp()))
 	}
 	return proposer.replica.checkPreparedID(next.command.GetPrepare())
-}
-
-func (proposer *proposer) checkLogSpace(next candidate) *pb.Error {
-	switch replica := proposer.replica; {
-	case next.write == nil:
-		return replica.leadership.checkCommandBudget(next.command)
-	case replica.shardID.IsSystem() || replica.host.isLogLimited():
-		return replica.leadership.checkLogBudget(next.write.SizeVT())
-	}
-	return nil
 }
 
 func (proposer *proposer) chargeMemory(write *pb.WriteRequest, isCrossShard bool) *pb.Error {

@@ -29,7 +29,6 @@ func (fake *fakeResources) runCheck(name string) *pb.Error {
 func (fake *fakeResources) checkMerge(candidate) *pb.Error            { return fake.runCheck("merge") }
 func (fake *fakeResources) checkRequestID(candidate) *pb.Error        { return fake.runCheck("ID") }
 func (fake *fakeResources) checkDiskSpace(*pb.WriteRequest) *pb.Error { return fake.runCheck("disk") }
-func (fake *fakeResources) checkLogSpace(candidate) *pb.Error         { return fake.runCheck("log") }
 
 func (fake *fakeResources) chargeMemory(*pb.WriteRequest, bool) *pb.Error {
 	fake.isCharged = fake.runCheck("memory") == nil
@@ -61,12 +60,11 @@ func TestRefusals(t *testing.T) {
 		"put above the limit":       {next: put, view: leaderView{proposalBytes: 101}, failing: []string{"disk"}, expected: "101 bytes"},
 		"put with paused applies":   {next: put, view: leaderView{isApplyPaused: true}, expected: "overloaded"},
 		"put during a merge":        {next: put, view: leaderView{isApplyPaused: true}, failing: []string{"merge"}, expected: "merge"},
-		"put on a full disk":        {next: put, failing: []string{"disk", "log", "ID"}, expected: "disk"},
+		"put on a full disk":        {next: put, failing: []string{"disk", "ID"}, expected: "disk"},
 		"put with an old ID":        {next: put, failing: []string{"ID", "memory"}, expected: "ID"},
 		"put without memory":        {next: put, failing: []string{"memory"}, expected: "memory"},
 		"possible retry":            {next: candidate{write: put.write, isProvisional: true}, failing: []string{"ID", "memory"}},
 		"system put under load":     {next: put, shardID: 1, view: leaderView{isApplyPaused: true}, failing: []string{"disk"}},
-		"system put on a full log":  {next: put, shardID: 1, failing: []string{"log"}, expected: "log"},
 		"foreign home key":          {next: candidate{write: makePut("x"), isCrossShard: true}, expected: "home key"},
 		"last cross-shard write":    {next: crossShard, view: leaderView{crossShardCount: maxCrossShardCount - 1}},
 		"excess cross-shard write":  {next: crossShard, view: leaderView{crossShardCount: maxCrossShardCount}, expected: "1024 unfinished"},
@@ -83,7 +81,6 @@ func TestRefusals(t *testing.T) {
 		"old load":                  {next: makeLoad("c"), view: leaderView{isSettled: true, gcThreshold: 11}, expected: "filtered at 10"},
 		"load on a full disk":       {next: makeLoad("c"), view: leaderView{isSettled: true}, failing: []string{"disk"}, expected: "disk"},
 		"resolve under load":        {next: resolve, view: leaderView{proposalBytes: 999}, failing: []string{"disk", "ID", "memory"}},
-		"resolve on a full log":     {next: resolve, failing: []string{"log"}, expected: "log"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			descriptor := &pb.ShardDescriptor{Id: uint64(cmp.Or(test.shardID, 2)), Start: []byte("a"), End: []byte("m")}

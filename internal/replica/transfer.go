@@ -103,7 +103,7 @@ func (leadership *leadership) transferIfIneligible() {
 	switch {
 	case !monitor.CanLead(replica.host.Node):
 		leadership.requestTransfer()
-	case (replica.host.isLogLimited() || replica.lag.lag >= maxLeaderLag) && replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime:
+	case (replica.host.RefusesWrites() || replica.lag.lag >= maxLeaderLag) && replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime:
 		leadership.transferToNodeWithSpace()
 	case replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime && !leadership.hasQuorumOf(isHealthy):
 		for _, follower := range leadership.followers {

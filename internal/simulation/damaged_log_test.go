@@ -40,6 +40,7 @@ func TestNodeWithACorruptLogStartsOnAFullDisk(t *testing.T) {
 				slices.Reverse(names)
 				index, offset := locateDamage([][]byte{disk.ReadFile(names[0]), disk.ReadFile(names[1])})
 				require.True(scenario.t, disk.Corrupt(names[index], int64(offset)))
+				require.NoError(scenario.t, disk.ResizeBallast(dataDirectory, 0))
 				usage, err := disk.GetDiskUsage(dataDirectory)
 				require.NoError(scenario.t, err)
 				disk.SetCapacity(int64(usage.TotalBytes-usage.AvailableBytes) + freeBytes)

@@ -112,11 +112,11 @@ func injectSlowDisk(target *machine, duration time.Duration) {
 	}
 }
 
-// injectFullDisk leaves less free space than the reserve, or none.
+// injectFullDisk leaves less free space than the reserve, or none. It takes the space of the ballast too, as a program that never stops writing might.
 func injectFullDisk(target *machine, duration time.Duration) {
 	disk := target.disk
 	usage, _ := disk.GetDiskUsage(dataDirectory) // It cannot fail.
-	usedBytes := int64(usage.TotalBytes - usage.AvailableBytes)
+	usedBytes := int64(usage.TotalBytes - usage.AvailableBytes - usage.BallastBytes)
 	disk.SetCapacity(usedBytes + usedBytes*drawElement[int64](target.cluster.random, 0, 10)/100)
 	target.cluster.scheduleEnd(duration, func() { disk.SetCapacity(memfs.DefaultCapacityBytes) })
 }

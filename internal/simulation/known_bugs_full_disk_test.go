@@ -10,11 +10,10 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-// The reserve is 10% of the disk in these tests. Table writes are refused below 2.5%, and range deletes below 1.25%.
-const belowReservePercent, belowLogReservePercent = 8, 2
+// The reserve is 10% of the disk in these tests.
+const belowReservePercent = 8
 
 // reclamationResult is the state of a cluster after a purge on a full disk.
 type reclamationResult struct {
@@ -32,6 +31,9 @@ func purgeOnFullDisk(t *testing.T, fillDisks func(*scenario)) (started *scenario
 		shortenHistory(parameters)
 		parameters.budgets.WriteBufferBytes = 1 << 20
 	})
+	for _, machine := range started.machines {
+		machine.disk.SetCapacity(smallDiskBytes)
+	}
 	gateway, put := started.machines[0], (*pb.WriteRequest)(nil)
 	for index := range rowCount {
 		key := fmt.Appendf(makeKey(1+index*2/rowCount), "/%02d", index)
@@ -73,15 +75,9 @@ func TestHoldCreatedOnFullDisksDelaysNoPurgeOfOtherRows(t *testing.T) {
 	require.Equal(t, expectedReclamation, getControlResult(), "with a hold that precedes the full disks")
 
 	scenario, getResult := purgeOnFullDisk(t, func(scenario *scenario) { fillDisks(scenario); createHold(scenario) })
-	assert.Equal(knownbug.ExpectFailure(t, "hold-blocks-full-disk"), expectedReclamation, getResult())
+	assert.Equal(t, expectedReclamation, getResult())
 	require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.releaseHold("hold", done) }))
 	require.Equal(t, expectedReclamation, getResult(), "after the release of the hold")
-}
-
-// raiseFreeSpace leaves target, whose disk setFreeDiskPercent has filled, enough space for tables but not for puts.
-func (scenario *scenario) raiseFreeSpace(target *machine) {
-	require.NoError(scenario.t, target.disk.Remove(dataDirectory+"/.filler"))
-	scenario.setFreeDiskPercent(target, belowReservePercent)
 }
 
 func TestPurgeFreesAFullDiskWithALiveRowInTheWriteBuffer(t *testing.T) {
@@ -89,16 +85,14 @@ func TestPurgeFreesAFullDiskWithALiveRowInTheWriteBuffer(t *testing.T) {
 	purgeWithBufferedRow := func(keyIndex int) (*scenario, func() reclamationResult) {
 		return purgeOnFullDisk(t, func(scenario *scenario) {
 			scenario.servePut(scenario.machines[0], keyIndex)
-			scenario.setFreeDiskPercent(scenario.machines[4], belowLogReservePercent)
+			scenario.writeFiller(scenario.machines[4], 0)
 		})
 	}
 	_, getControlResult := purgeWithBufferedRow(1)
 	require.Equal(t, expectedReclamation, getControlResult(), "with a buffered row that the purge covers")
 
-	scenario, getResult := purgeWithBufferedRow(5)
-	assert.Equal(knownbug.ExpectFailure(t, "buffered-row-blocks-reclamation"), expectedReclamation, getResult())
-	scenario.raiseFreeSpace(scenario.machines[4])
-	require.Equal(t, expectedReclamation, getResult(), "with space for the flush")
+	_, getResult := purgeWithBufferedRow(5)
+	assert.Equal(t, expectedReclamation, getResult())
 }
 
 func TestPurgeFreesTheFullDiskOfANodeThatMissedASplit(t *testing.T) {
@@ -116,15 +110,13 @@ func TestPurgeFreesTheFullDiskOfANodeThatMissedASplit(t *testing.T) {
 				scenario.splitAt(2)
 			}
 			require.Nil(t, stopped.node)
-			scenario.setFreeDiskPercent(stopped, belowLogReservePercent)
+			scenario.writeFiller(stopped, 0)
 			require.True(t, scenario.waitUntil(func() bool { return stopped.node != nil }, 5*time.Second))
 		})
 	}
 	_, getControlResult := purgeAfterSplit(false)
 	require.Equal(t, expectedReclamation, getControlResult(), "with a split that precedes the node's stop")
 
-	scenario, getResult := purgeAfterSplit(true)
-	assert.Equal(knownbug.ExpectFailure(t, "split-blocks-full-follower"), expectedReclamation, getResult())
-	scenario.raiseFreeSpace(scenario.machines[4])
-	require.Equal(t, expectedReclamation, getResult(), "with space for the split's flush")
+	_, getResult := purgeAfterSplit(true)
+	assert.Equal(t, expectedReclamation, getResult())
 }

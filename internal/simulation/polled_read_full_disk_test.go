@@ -10,7 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 )
 
-func TestLatestScansOfIdleShardsSpendNoLogBudget(t *testing.T) {
+func TestLatestScansOfIdleShardsContinueOnFullDisks(t *testing.T) {
 	for _, fullCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
 			t.Parallel()

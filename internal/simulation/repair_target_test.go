@@ -10,15 +10,22 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// setFreeDiskPercent gives the machine a disk of 32 MiB, and fills it with another program's file.
+const smallDiskBytes = 32 << 20
+
+// setFreeDiskPercent is writeFiller for a node that has used up its ballast.
 func (scenario *scenario) setFreeDiskPercent(target *machine, freePercent uint64) {
-	const capacityBytes = 32 << 20
-	target.disk.SetCapacity(capacityBytes)
+	require.NoError(scenario.t, target.disk.ResizeBallast(dataDirectory, 0))
+	scenario.writeFiller(target, freePercent)
+}
+
+// writeFiller gives the machine a disk of smallDiskBytes, and fills it with another program's file.
+func (scenario *scenario) writeFiller(target *machine, freePercent uint64) {
+	target.disk.SetCapacity(smallDiskBytes)
 	usage, err := target.disk.GetDiskUsage(dataDirectory)
 	require.NoError(scenario.t, err)
 	file, err := target.disk.Create(dataDirectory + "/.filler")
 	require.NoError(scenario.t, err)
-	_, err = file.WriteAt(make([]byte, usage.AvailableBytes-capacityBytes*freePercent/100), 0)
+	_, err = file.WriteAt(make([]byte, usage.AvailableBytes-smallDiskBytes*freePercent/100), 0)
 	require.NoError(scenario.t, err)
 	require.NoError(scenario.t, file.Close())
 }

@@ -17,15 +17,21 @@ import (
 // newStore creates the components that need no open file.
 func newStore(options Options) *Store {
 	budgets := options.Budgets
-	disk := &diskspace.Tracker{Policy: diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}}
 	store := &Store{
 		options:    options,
 		shardsByID: make(map[identity.ShardID]*localShard),
 		volumes:    volume.NewFS(options.getLayout()),
 		Erasure:    &scheduler.ErasureSchedule{NodeID: options.NodeID, History: options.History, ErasureDeadline: options.ErasureDeadline},
 	}
+	disk := diskspace.NewAllocator(diskspace.Policy{WriteBufferBytes: budgets.WriteBufferBytes}, store.volumes, options.DataDirectory,
+		func() int64 {
+			if store.engine == nil {
+				return 0
+			}
+			return store.engine.GetBufferBytes()
+		})
 	store.Repair = &repair.Manager{Options: repair.Options{
-		NodeID: options.NodeID, DataDirectory: options.DataDirectory, FS: options.FS, Loop: options.Loop, Executor: options.Executor,
+		NodeID: options.NodeID, DataDirectory: options.DataDirectory, FS: disk.WrapFS(options.FS), Loop: options.Loop, Executor: options.Executor,
 		Clock: options.Clock, Endpoint: options.Endpoint, Liveness: options.Liveness, Logger: options.Logger,
 		Routes: options.Routes, SystemRoutes: options.SystemRoutes, HasPeers: options.HasPeers, OnFailure: store.fail,
 		Replicas: replicaSet{store}, Disk: disk, GetHistory: store.Erasure.GetHistory,
@@ -51,7 +57,7 @@ func newStore(options Options) *Store {
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: disk, Erasure: store.Erasure, Scrubber: store.Scrubber,
 	}}
-	store.Disk = scheduler.NewDiskMonitor(store.Scheduler, store.volumes, options.DataDirectory, store.fail)
+	store.Disk = scheduler.NewDiskMonitor(store.Scheduler, store.volumes, store.fail)
 	store.Inspector = &inspection.Inspector{Options: inspection.Options{
 		NodeID: options.NodeID, Loop: options.Loop, Executor: options.Executor, Replicas: store, OnReadError: store.Scrubber.ReportStorageError,
 		CheckShard: func(id identity.ShardID) *pb.Error { return store.Repair.Adoption.CheckShard(id) },

@@ -45,9 +45,10 @@ func (cluster *testCluster) requestCheckpoints() {
 	cluster.world.RunFor(500 * time.Millisecond)
 }
 
-// fillDisks leaves each node about 1 MiB: enough for its log and manifest, but less than tables may use.
+// fillDisks leaves each node about 1 MiB: less than the reservation of its log.
 func (cluster *testCluster) fillDisks() {
 	for _, node := range cluster.nodes[:5] {
+		require.NoError(cluster.t, node.fileSystem.ResizeBallast("/data", 0))
 		node.fileSystem.SetCapacity(64 << 20)
 		filler, err := node.fileSystem.Create("/data/filler")
 		require.NoError(cluster.t, err)
@@ -84,7 +85,9 @@ func TestSplitOnFullDiskStopsNoNode(t *testing.T) {
 func TestMoveOffFullDiskKeepsShardAvailable(t *testing.T) {
 	cluster := startTestCluster(t, 6)
 	cluster.put("unflushed", "value")
-	cluster.fillDisks()
+	for _, node := range cluster.nodes[:5] {
+		cluster.writeFiller(node, 0)
+	}
 	cluster.requestCheckpoints()
 	require.Equal(t, "value", cluster.get("unflushed"))
 

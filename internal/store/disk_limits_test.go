@@ -18,8 +18,14 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// fillDisk leaves freeBytes of a 64 MiB disk, as another program might.
+// fillDisk is writeFiller for a node that has used up its ballast.
 func (cluster *testCluster) fillDisk(node *testNode, freeBytes int64) {
+	require.NoError(cluster.t, node.fileSystem.ResizeBallast("/data", 0))
+	cluster.writeFiller(node, freeBytes)
+}
+
+// writeFiller leaves freeBytes of a 64 MiB disk, as another program might.
+func (cluster *testCluster) writeFiller(node *testNode, freeBytes int64) {
 	node.fileSystem.SetCapacity(64 << 20)
 	filler, err := node.fileSystem.Create("/data/filler")
 	require.NoError(cluster.t, err)
@@ -230,7 +236,7 @@ func TestRemovalWaitsForDiskSpace(t *testing.T) {
 	cluster.waitUntil("the removal", 2*time.Second, func() bool { return full.store.stats.RemovedReplicas == 1 })
 }
 
-// proposeGCAdvance proposes a command that only the log budget refuses.
+// proposeGCAdvance proposes a command that no full disk refuses.
 func (node *testNode) proposeGCAdvance() {
 	command := &shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{}}}
 	node.process.Post(func() { node.store.Propose(testShardID, command, func(shard.Result) {}) })
@@ -293,7 +299,7 @@ func TestFullLeaderKeepsTheSpaceForItsNextStart(t *testing.T) {
 			usage, err := leader.fileSystem.GetDiskUsage("/data")
 			require.NoError(t, err)
 			const minFreeBytes uint64 = freeBytes * 3 / 4
-			require.Greater(t, usage.AvailableBytes, minFreeBytes)
+			require.Greater(t, usage.AvailableBytes+usage.BallastBytes, minFreeBytes)
 			require.NotNil(t, cluster.sendRequest(cluster.waitForLeader(), makeGet("key", 0), time.Second).GetGet())
 			leader.kill()
 			cluster.startNode(leader)

@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -64,30 +63,27 @@ func (cluster *testCluster) readAtCurrentTime() *pb.Response {
 	return cluster.sendRequest(leader, makeGet("key", uint64(leader.store.options.Clock.GetPhysicalTime())), time.Second)
 }
 
-// spendLogBudget reads until the first failure, which must be a prompt DISK_FULL.
-func (cluster *testCluster) spendLogBudget() {
-	for range 1000 {
-		if response := cluster.readAtCurrentTime(); response.GetGet() == nil {
-			require.Equal(cluster.t, pb.ErrorCode_ERROR_CODE_DISK_FULL, response.GetError().GetCode(), "%v", response)
-			return
-		}
+// logManyReads logs entries whose total size is many times fullDiskFreeBytes.
+func (cluster *testCluster) logManyReads() {
+	for index := range 1000 {
+		response := cluster.readAtCurrentTime()
+		require.NotNil(cluster.t, response.GetGet(), "read %d: %v", index, response)
 	}
-	require.Fail(cluster.t, "1000 reads did not spend the log budget")
 }
 
 func (cluster *testCluster) requireSpaceForStart() {
 	for _, node := range cluster.nodes {
 		usage, err := node.fileSystem.GetDiskUsage("/data")
 		require.NoError(cluster.t, err)
-		require.Greater(cluster.t, usage.AvailableBytes, uint64(fullDiskFreeBytes/2), "node %d", node.id)
+		require.Greater(cluster.t, usage.AvailableBytes+usage.BallastBytes, uint64(fullDiskFreeBytes/2), "node %d", node.id)
 	}
 }
 
-func TestShardWithoutLogBudgetSurvivesAFailoverAndRestarts(t *testing.T) {
+func TestFullShardSurvivesAFailoverAndRestarts(t *testing.T) {
 	for name, selectNodes := range map[string]func(*testCluster) []*testNode{"all nodes": listAllNodes, "three followers": listThreeFollowers} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startFullCluster(t, selectNodes)
-			cluster.spendLogBudget()
+			cluster.logManyReads()
 			failed := cluster.waitForLeader()
 			failed.cutPower()
 			require.Equal(t, "value", cluster.get("key"))
@@ -108,24 +104,21 @@ func TestShardWithoutLogBudgetSurvivesAFailoverAndRestarts(t *testing.T) {
 	}
 }
 
-// Reads at one timestamp need only one entry, but no number of bytes serves reads at ever higher ones.
 func TestFullShardServesAnyNumberOfReadsAboveItsLastEntry(t *testing.T) {
 	cluster := startFullCluster(t, listAllNodes)
 	servedCount := 0
 	for servedCount < 1000 && cluster.readAtCurrentTime().GetGet() != nil {
 		servedCount++
 	}
-	assert.Equal(knownbug.ExpectFailure(t, "full-disk-first-page"), 1000, servedCount)
+	assert.Equal(t, 1000, servedCount)
 }
 
-func TestIdleFullShardKeepsItsLogBudget(t *testing.T) {
+func TestIdleFullShardKeepsTheSpaceForAStart(t *testing.T) {
 	cluster := startFullCluster(t, listAllNodes)
 	cluster.restartWithHistory(time.Second) // The GC threshold is due many times.
 	cluster.world.RunFor(10 * time.Second)
-	store := cluster.waitForLeader().store
-	entryCount := store.host.GetStats().ProposedEntries
 	cluster.world.RunFor(time.Minute)
-	require.Equal(t, entryCount, store.host.GetStats().ProposedEntries)
+	cluster.requireSpaceForStart()
 	require.NotNil(t, cluster.readAtCurrentTime().GetGet())
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,19 +61,50 @@ func TestFollowersBehindOnFullDisksAreNotHealthyVoters(t *testing.T) {
 	cluster.waitUntil("five healthy voters", time.Minute, func() bool { return cluster.countHealthyVoters() == 5 })
 }
 
+// The rows exceed the space of both followers, so only two copies outlast the leader.
+func TestShardWhoseRowsFitOnThreeDisksSurvivesAFailover(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	fullNodes := cluster.listFollowers()[:2]
+	for _, node := range fullNodes {
+		cluster.writeFiller(node, 0)
+	}
+	cluster.world.RunFor(time.Second)
+	cluster.fillShard()
+	cluster.waitForLeader().kill()
+	cluster.world.RunFor(10 * time.Second)
+	isServed := slices.ContainsFunc(cluster.nodes, func(node *testNode) bool {
+		return cluster.sendRequest(node, makeGet("first", 0), 5*time.Second).GetGet() != nil
+	})
+	assert.True(knownbug.ExpectFailure(t, "spent-followers-block-failover"), isServed)
+	require.NoError(t, fullNodes[0].fileSystem.Remove("/data/filler"))
+	cluster.world.RunFor(10 * time.Second)
+	require.Equal(t, "value", cluster.get("first"))
+}
+
 func TestPurgeFreesASmallerDiskThatFilledFirst(t *testing.T) {
 	const capacityBytes = 8 << 20
-	cluster := startClusterWithHistory(t, 20*time.Second)
-	for _, node := range cluster.nodes {
-		node.fileSystem.SetCapacity(capacityBytes)
+	for _, smallerBytes := range []int64{capacityBytes * 2 / 3, capacityBytes * 80 / 100, capacityBytes * 88 / 100} {
+		for _, tenantCount := range []int{1, 2, 3} {
+			t.Run(fmt.Sprint(smallerBytes, " bytes, ", tenantCount, " tenants"), func(t *testing.T) {
+				t.Parallel()
+				cluster := startClusterWithHistory(t, 20*time.Second)
+				for _, node := range cluster.nodes {
+					node.fileSystem.SetCapacity(capacityBytes)
+				}
+				smaller := cluster.listFollowers()[0]
+				smaller.fileSystem.SetCapacity(smallerBytes)
+				cluster.deleteTenants(tenantCount, cluster.putTenantRows(2000), false)
+				cluster.world.RunFor(2 * time.Minute)
+				require.Empty(t, cluster.getPutRefusal())
+				var reporter assert.TestingT = t
+				if smallerBytes == capacityBytes*80/100 && tenantCount == 2 {
+					reporter = knownbug.ExpectFailure(t, "snapshot-needs-disk-space")
+				}
+				assert.False(reporter, smaller.store.Disk.IsFull())
+				smaller.fileSystem.SetCapacity(2 * capacityBytes)
+				cluster.world.RunFor(time.Minute)
+				cluster.requireValueOnReplica(smaller, "last", cluster.put("last", "value"), "value")
+			})
+		}
 	}
-	smaller := cluster.listFollowers()[0]
-	smaller.fileSystem.SetCapacity(capacityBytes * 2 / 3)
-	cluster.deleteTenants(2, cluster.putTenantRows(2000), false)
-	cluster.world.RunFor(2 * time.Minute)
-	require.Empty(t, cluster.getPutRefusal())
-	assert.False(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), smaller.store.Disk.IsFull())
-	smaller.fileSystem.SetCapacity(2 * capacityBytes)
-	cluster.world.RunFor(time.Minute)
-	cluster.requireValueOnReplica(smaller, "last", cluster.put("last", "value"), "value")
 }

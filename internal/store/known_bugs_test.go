@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -38,7 +39,16 @@ func TestResultsExpireAfterTheHistoryIsRaised(t *testing.T) {
 func TestReplicaMovesOffFullDisks(t *testing.T) {
 	cluster := startTestCluster(t, 6)
 	cluster.put("unflushed", "value")
-	cluster.fillDisks()
+	for _, node := range cluster.nodes[:5] { // Not even a flush fits.
+		cluster.writeFiller(node, 0)
+		node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationWrite && strings.HasSuffix(path, ".table") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	cluster.world.RunFor(500 * time.Millisecond)
 	leader := cluster.waitForLeader()
 	info, _ := leader.findReplica(testShardID)
 	replaced := info.Descriptor.FindReplica(cluster.listFollowers()[0].id).GetReplicaID()

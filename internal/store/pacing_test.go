@@ -11,6 +11,8 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 )
 
 func TestBacklogOfAReturningFollowerIsReadInSmallSteps(t *testing.T) {
@@ -81,10 +83,9 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 	store.Scheduler.Executor = saturatedExecutor{store.options.Executor}
 	require.Equal(t, []float64{4, 50}, []float64{getRateMiB(12), getRateMiB(600)})
 
-	usage := store.Disk.GetUsage()
-	store.Disk.RecordDiskUsage(env.DiskUsage{TotalBytes: usage.TotalBytes, AvailableBytes: store.Disk.GetReserve(usage) - 1})
+	store.Disk.RecordDiskUsage(diskspace.Measurement{State: replica.DiskState{RefusesPuts: true}})
 	require.EqualValues(t, 150, getRateMiB(600))
-	store.Disk.RecordDiskUsage(usage)
+	store.Disk.RecordDiskUsage(diskspace.Measurement{})
 
 	store.Erasure.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
 	require.EqualValues(t, 150, getRateMiB(600))

@@ -13,6 +13,7 @@ import (
 
 // limitFreeSpace leaves the node freeBytes on its disk.
 func (node *testNode) limitFreeSpace(t *testing.T, freeBytes int64) {
+	require.NoError(t, node.fileSystem.ResizeBallast("/data", 0))
 	usage, err := node.fileSystem.GetDiskUsage("/data")
 	require.NoError(t, err)
 	node.fileSystem.SetCapacity(int64(usage.TotalBytes-usage.AvailableBytes) + freeBytes)
@@ -59,6 +60,7 @@ func TestNodeWithoutSpaceForACopyKeepsItsLog(t *testing.T) {
 				cluster.world.RunFor(time.Second)
 				node.kill()
 				require.Subset(t, node.listFiles(".log"), expectedPaths)
+				require.NoError(t, node.fileSystem.ResizeBallast("/data", 0)) // It has taken the space of the absent file.
 				restoreFile()
 			}
 			cluster.startNodes()

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
 	"github.com/wilvane/tidemark/internal/store/storepb"
@@ -130,7 +131,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 	install := func() {
 		var machine *shard.Machine
 		var installErr error
-		var usage env.DiskUsage
+		var usage diskspace.Measurement
 		env.RunTask(store.options.Executor, store.options.Loop, env.TaskFlush, func() (err error) {
 			var tree *lsm.Tree
 			var metadata []byte
@@ -148,7 +149,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 			}
 			machine, err = shard.Open(tree, metadata)
 			if err == nil {
-				usage, err = store.Disk.MeasureDisk()
+				usage, err = store.Disk.MeasureVolumes()
 			}
 			return err
 		}, func(err error) {

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func listOneFollower(cluster *testCluster) []*testNode { return cluster.listFollowers()[:1] }
@@ -26,7 +24,11 @@ func (cluster *testCluster) raiseFloor(node *testNode, duration time.Duration) {
 }
 
 func TestCheckpointRetriesLeaveTheSpaceForAStart(t *testing.T) {
-	cluster := startFullCluster(t, listOneFollower)
+	cluster := startFullCluster(t, func(cluster *testCluster) []*testNode {
+		cluster.put("large", makeIncompressibleValue(2*fullDiskFreeBytes))
+		cluster.world.RunFor(time.Second)
+		return listOneFollower(cluster)
+	})
 	full := listOneFollower(cluster)[0]
 	local := full.store.shardsByID[testShardID].replica
 	full.process.Post(local.RequestCheckpoint)
@@ -37,10 +39,9 @@ func TestCheckpointRetriesLeaveTheSpaceForAStart(t *testing.T) {
 	cluster.waitUntil("the checkpoint", 5*time.Second, func() bool { return !local.IsCheckpointing() })
 }
 
-// Without a log budget the floor is not synced, but the next vote writes all that was appended.
 func TestFloorRecordsLeaveTheSpaceForAFailover(t *testing.T) {
 	cluster := startFullCluster(t, listThreeFollowers)
-	cluster.spendLogBudget()
+	cluster.logManyReads()
 	for _, node := range listThreeFollowers(cluster) {
 		cluster.raiseFloor(node, 10*time.Minute)
 	}
@@ -49,9 +50,13 @@ func TestFloorRecordsLeaveTheSpaceForAFailover(t *testing.T) {
 	cluster.requireSpaceForStart()
 }
 
-// The two followers fall behind while the other three log entries, and cannot catch up with the next leader.
+// The next leader needs both followers, so they must have logged every purge.
 func TestShardWithTwoFullFollowersSurvivesAFailover(t *testing.T) {
-	cluster := startFullCluster(t, func(cluster *testCluster) []*testNode { return cluster.listFollowers()[:2] })
+	cluster := startFullCluster(t, func(*testCluster) []*testNode { return nil })
+	for _, node := range cluster.listFollowers()[:2] {
+		cluster.writeFiller(node, 0)
+	}
+	cluster.world.RunFor(time.Second)
 	cluster.removeTombstoneBudget()
 	for index := range 1000 {
 		request := cluster.makeRangeDelete(keyspan.FromKey(fmt.Appendf(nil, "tenant-%0200d", index)))
@@ -62,7 +67,7 @@ func TestShardWithTwoFullFollowersSurvivesAFailover(t *testing.T) {
 	isServed := slices.ContainsFunc(cluster.nodes, func(node *testNode) bool {
 		return cluster.sendRequest(node, makeGet("key", 0), 5*time.Second).GetGet() != nil
 	})
-	assert.True(knownbug.ExpectFailure(t, "spent-followers-block-failover"), isServed)
+	assert.True(t, isServed)
 
 	for _, node := range cluster.nodes {
 		node.fileSystem.SetCapacity(1 << 30)
@@ -74,20 +79,12 @@ func TestNodeStartsWithoutFreeSpace(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	written, full := cluster.put("key", "value"), cluster.listFollowers()[0]
 	cluster.world.RunFor(time.Second)
-	full.kill()
-	cluster.fillDisk(full, 0)
-	_ = cluster.tryStartNode(full) // It may free the zeros at the end of the log, which the other program then takes.
-	full.kill()
-	require.NoError(t, full.fileSystem.Remove("/data/filler"))
-	cluster.fillDisk(full, 0)
-	err := cluster.tryStartNode(full)
-	if !assert.NoError(knownbug.ExpectFailure(t, "start-needs-free-space"), err) {
-		require.ErrorIs(t, err, syscall.ENOSPC)
+	for range 10 { // The other program takes what each start frees.
+		full.kill()
+		cluster.writeFiller(full, 0)
+		cluster.startNode(full)
+		cluster.waitUntil("a verified replica", 10*time.Second, full.isVerified)
 	}
-
-	full.kill()
-	require.NoError(t, full.fileSystem.Remove("/data/filler"))
-	cluster.startNode(full)
 	require.NoError(t, full.store.log.GetStats().Corruption)
 	cluster.requireValueOnReplica(full, "key", written, "value")
 }

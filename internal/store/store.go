@@ -26,7 +26,6 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
@@ -160,7 +159,7 @@ func openFiles(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.log, err = store.Repair.OpenLog(raftlog.Options{
-		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop,
+		FS: store.Disk.WrapFS(store.volumes), Directory: filepath.Join(options.DataDirectory, volume.LogDirectoryName), Loop: options.Loop,
 		Executor:     options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		// The write buffers are empty until these entries are applied. Each worker holds a segment, an eighth of that budget.
@@ -198,7 +197,7 @@ func openFiles(options Options) (*Store, error) {
 
 // Close releases the store's files. The loop and the executor must have stopped.
 func (store *Store) Close() error {
-	return errors.Join(store.log.Close(), store.engine.Close())
+	return errors.Join(store.log.Close(), store.engine.Close(), store.Disk.PrepareRollback())
 }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
@@ -327,7 +326,7 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 	options := store.options
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
-		FS:        diskspace.ReservingFS{FS: store.volumes, Policy: store.Disk.Policy},
+		FS: store.Disk.WrapFS(store.volumes), CheckTableWrite: store.Disk.CheckTableWrite,
 		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
 		VisibilityBytes: options.Budgets.VisibilityBytes, PageWorkLimit: options.Budgets.PageWorkLimit,
 		SubmitTask:      func(task func()) { options.Executor.Submit(env.TaskBackground, task) },

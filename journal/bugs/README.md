@@ -4,11 +4,11 @@
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | open |
-| [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | open |
+| [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | fixed |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | open |
-| [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | open |
+| [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | fixed |
 | [A backup loaded with `--overwrite` before an import's undo keeps purged rows](backup-overwrite-before-undo.md) | fixed |
 | [A backup brought back the rows that an import had undone](backup-restores-undone-rows.md) | fixed |
 | [Rows survived a purge during their import](import-concurrent-purge.md) | fixed |
@@ -30,11 +30,11 @@
 | [`import --overwrite` restores a point-deleted row if its key was written again](overwrite-restores-deleted.md) | fixed |
 | [The Python client reports a named purge as refused although its name keeps the cutoff](python-refusal-keeps-claim.md) | fixed |
 | [An election on slow disks sometimes takes longer than its syncs explain](slow-disk-election.md) | open |
-| [Followers that fell behind on full disks cannot take part in a failover](spent-followers-block-failover.md) | open |
-| [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](split-blocks-full-follower.md) | open |
+| [Followers that fell behind on full disks cannot take part in a failover](spent-followers-block-failover.md) | partly fixed |
+| [A node that missed a split and returns with a nearly full disk does not apply the purge that would free it](split-blocks-full-follower.md) | fixed |
 | [A shard's bound keeps the key of an erased row](split-key-outlives-erasure.md) | partly fixed |
 | [A node that cannot reach the directory enforces old roles without a time limit](stale-roles-without-directory.md) | fixed |
-| [A node cannot start on a disk without a free byte](start-needs-free-space.md) | open |
+| [A node cannot start on a disk without a free byte](start-needs-free-space.md) | fixed |
 | [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | open |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](three-founders-serve.md) | fixed |
 | [A dead node that never held a replica delays every receipt](unrelated-failure-delays-erasure.md) | partly fixed |
@@ -45,7 +45,7 @@
 | [A split's child kept its corrupt parent from recovering](corrupt-child-blocks-recover.md) | fixed |
 | [Disks from when a cluster had one or two nodes served again after it had grown](former-sole-voter-serves.md) | fixed |
 | [Many forwarded reads of large rows exceed the memory limit](forwarded-read-memory.md) | partly fixed |
-| [A latest scan of several shards fails while a majority's disks take no log entries](full-disk-first-page.md) | partly fixed |
+| [A latest scan of several shards fails while a majority's disks take no log entries](full-disk-first-page.md) | fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](given-up-registration-ignored.md) | fixed |
 | [Import restores rows whose deletion left no trace in the cluster](import-restores-deleted-rows.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](joint-configuration-stall.md) | fixed |

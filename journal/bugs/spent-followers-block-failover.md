@@ -1,6 +1,6 @@
 # Followers that fell behind on full disks cannot take part in a failover
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of [the log budget](full-leader-cannot-restart.md).
 
@@ -18,6 +18,9 @@ of a quarter, they would have space for the election's entry, but not for the ga
 | Stop logging once two followers have spent their budget | Two full disks would then stop purges, cutoffs and the directory of a healthy majority, at once instead of after a third failure. |
 | Serve latest reads before the first entry of the term commits | The leader does not know which of its last entries are committed. It would need a quorum to store that decision in another way. |
 
-A follower now [falls behind at half of the reserve](../full-minority.md). `status` counts such a replica as a failed one. Freeing space on one of the disks, or the return of the leader, ends the outage.
+**Fix:** A full follower now truncates its log within a [reservation](../disk-allocator.md), so it keeps up with purges, cutoffs and reads.
 
-**Test:** `TestShardWithTwoFullFollowersSurvivesAFailover` in `internal/store` is an expected failure. It also checks that reads return once there is space.
+**What is left:** It [falls behind](../full-minority.md) once the rows of puts do not fit. Those rows then have three copies, as if two nodes had failed, and `status` counts them so.
+Freeing space on one of the disks, a move of its replica, or the return of the leader prevents or ends the outage.
+
+**Test:** `TestShardWithTwoFullFollowersSurvivesAFailover` in `internal/store`. `TestShardWhoseRowsFitOnThreeDisksSurvivesAFailover` is an expected failure.

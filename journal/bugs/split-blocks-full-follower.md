@@ -1,6 +1,6 @@
 # A node that missed a split and returns with a nearly full disk does not apply the purge that would free it
 
-State: open
+State: fixed
 
 A model tester of replication and storage stopped one node of five with one unflushed row, split its shard, and started it with between an eighth and a quarter of its reserve free.
 Every row of the shard was then purged. After 70 s, with `--history 2s` and `--erasure-deadline 40s`, the node was still catching up and kept the 57 MiB of purged rows.
@@ -10,9 +10,6 @@ Two shards were under-replicated, an unrelated shard on the node refused puts, a
 table write below a quarter of the reserve. `finishApply` retries `ErrSplitNeedsSpace` without limit, so the later entries with the purge and the GC threshold never apply.
 The child's snapshot overlaps the unsplit parent.
 
-**Not fixed.** No fix was attempted: it was found too late for a change to splits to be reviewed. A fix must apply a split without a flush, or let that flush use a bounded part of the log's reserve.
-If a buffered row outlives the purge, it also needs [reclamation without a flush](buffered-row-blocks-reclamation.md).
+**Fix.** Every flush, including that of a split or a merge, may use the [reservation](../disk-allocator.md) of the write buffers.
 
-**Test.** `TestPurgeFreesTheFullDiskOfANodeThatMissedASplit`, expected to fail. Its control, with a split that precedes the node's stop, passes.
-
-**Cost.** None.
+**Test.** `TestPurgeFreesTheFullDiskOfANodeThatMissedASplit`, in which another program takes the last byte.

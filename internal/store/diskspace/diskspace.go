@@ -1,103 +1,79 @@
-// Package diskspace divides the last free space of a disk among puts, deletes, tables and the log.
+// Package diskspace allocates the free space of a node's volumes. See journal/disk-allocator.md.
+//
+// The log, the flushes and the compactions each have a reservation, and each kind of write stops before the reservations of those below it:
+//
+//	available  reserve                                                        0
+//	  |-----------|---------------|-----------------|-------------|-----------|
+//	   puts        point deletes   compactions and   flushes       the log
+//	                               snapshots
+//
+// A ballast keeps the reservations from other programs. It counts as available space, because each write that needs it releases it.
 package diskspace
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
-// Policy derives the reserves of a volume from its size.
+const minLogReservationBytes = 2 << 20
+
+// Policy derives the reservations on a volume from its size.
 type Policy struct {
 	// WriteBufferBytes is the budget of the node's write buffers.
 	WriteBufferBytes int64
 }
 
-// GetReserve returns the free space below which puts are refused. The reserve is for deletes,
-// flushes and compactions. Space is reclaimed only after a checkpoint, so the write buffers must fit in it.
+// GetReserve returns the available space below which puts are refused. It contains the reservations.
 func (policy Policy) GetReserve(usage env.DiskUsage) uint64 {
 	const largeDiskReserveBytes = 6 << 30
 	return max(min(usage.TotalBytes/10, largeDiskReserveBytes), min(usage.TotalBytes/4, 2*uint64(policy.WriteBufferBytes)))
 }
 
-// GetLogReserve returns the part of the reserve that tables may not use.
+// GetLogReserve returns the reservation of the log, which the manifest and the state files share.
 func (policy Policy) GetLogReserve(usage env.DiskUsage) uint64 {
-	return policy.GetReserve(usage) / 4
+	return min(policy.GetReserve(usage)/4, uint64(max(policy.WriteBufferBytes/16, minLogReservationBytes)))
 }
 
-// SelectFullestVolume returns the element of usages that is closest to its reserve.
-func (policy Policy) SelectFullestVolume(usages []env.DiskUsage) env.DiskUsage {
-	getHeadroom := func(usage env.DiskUsage) int64 { return int64(usage.AvailableBytes - policy.GetReserve(usage)) }
-	return slices.MinFunc(usages, func(left, right env.DiskUsage) int { return cmp.Compare(getHeadroom(left), getHeadroom(right)) })
+// reservations are those of one volume.
+type reservations struct {
+	reserveBytes, logBytes, flushBytes, compactionBytes uint64
 }
 
-// WriteBuffers describes the node's write buffers at the time of a measurement.
-type WriteBuffers struct {
-	Bytes, BudgetBytes int64
-	// GetFlushedBytes returns the total that has been flushed. It is called only when space is short.
-	GetFlushedBytes func() int64
+// computeReservations takes the size of the write buffers and the tables, or zeros for a volume without the tables.
+func (policy Policy) computeReservations(usage env.DiskUsage, bufferBytes, tableBytes int64) reservations {
+	reserveBytes := policy.GetReserve(usage)
+	return reservations{
+		reserveBytes: reserveBytes, logBytes: policy.GetLogReserve(usage), flushBytes: uint64(bufferBytes),
+		compactionBytes: min(uint64(tableBytes), reserveBytes/4), // On a large disk, that is a shard of the default size.
+	}
 }
 
-// Tracker holds the last measurement of the disk, and its classification.
-type Tracker struct {
-	Policy
-	usage env.DiskUsage
-	state replica.DiskState
-	// deleteAllowanceEnd is the sum of flushed and buffered bytes up to which a node that is short of space accepts point deletes.
-	deleteAllowanceEnd int64
+func (reserved reservations) getTotalBytes() uint64 {
+	return reserved.logBytes + reserved.flushBytes + reserved.compactionBytes
 }
 
-// RecordUsage stores a measurement, and returns what the node refuses from now on.
-func (tracker *Tracker) RecordUsage(usage env.DiskUsage, buffers WriteBuffers) replica.DiskState {
-	tracker.usage, tracker.state = usage, tracker.classifyDiskSpace(usage, buffers)
-	return tracker.state
+// getBallastRange returns the permitted sizes of the ballast. On a volume that another program has filled,
+// minBytes leaves space for some point deletes, and maxBytes makes the node refuse puts.
+func (reserved reservations) getBallastRange() (minBytes, maxBytes uint64) {
+	maxBytes = reserved.reserveBytes / 8 * 7
+	return min(reserved.getTotalBytes()+reserved.logBytes/4, maxBytes), maxBytes
 }
 
-// GetUsage returns the last measurement.
-func (tracker *Tracker) GetUsage() env.DiskUsage { return tracker.usage }
-
-// IsFull reports whether the node refuses puts and new replicas.
-func (tracker *Tracker) IsFull() bool { return tracker.state.RefusesPuts }
-
-// RefusesPointDeletes reports whether the node refuses point deletes.
-func (tracker *Tracker) RefusesPointDeletes() bool { return tracker.state.RefusesPointDeletes }
-
-// GetUnreservedBytes returns the free space above the reserve.
-func (tracker *Tracker) GetUnreservedBytes() uint64 {
-	return tracker.usage.AvailableBytes - min(tracker.usage.AvailableBytes, tracker.GetReserve(tracker.usage))
-}
-
-// classifyDiskSpace returns what the node refuses at usage. Each step keeps space for the later ones:
-//
-//	reserve     1/2              1/4             1/8             1/16            0
-//	|------------|----------------|---------------|---------------|---------------|
-//	 point        compactions and  range deletes   commands that   the log budget, and
-//	 deletes      checkpoints                      free space      the node's next start
-func (tracker *Tracker) classifyDiskSpace(usage env.DiskUsage, buffers WriteBuffers) replica.DiskState {
-	const maxStartReserveBytes = 32 << 20
-	reserveBytes := tracker.GetReserve(usage)
-	startReserveBytes := min(reserveBytes/16, maxStartReserveBytes)
+// classifySpace returns what a node refuses if the volume has availableBytes.
+func (reserved reservations) classifySpace(availableBytes uint64) replica.DiskState {
 	return replica.DiskState{
-		RefusesPuts:         usage.AvailableBytes < reserveBytes,
-		RefusesPointDeletes: tracker.classifyPointDeletes(usage.AvailableBytes, reserveBytes, buffers),
-		RefusesWrites:       usage.AvailableBytes < 2*startReserveBytes,
-		LimitsLog:           usage.AvailableBytes < startReserveBytes,
-		AvailableBytes:      int64(usage.AvailableBytes),
+		RefusesPuts:         availableBytes < reserved.reserveBytes,
+		RefusesPointDeletes: availableBytes < min(reserved.getTotalBytes(), reserved.reserveBytes),
+		// Unlike other entries without rows, a range delete still takes space after the log's truncation.
+		RefusesWrites: availableBytes < reserved.logBytes/2,
 	}
 }
 
-// classifyPointDeletes reports whether point deletes must be refused. Each adds a version, and frees nothing until the
-// history has passed. A small allowance keeps occasional ones working on a disk that something else has filled.
-func (tracker *Tracker) classifyPointDeletes(availableBytes, reserveBytes uint64, buffers WriteBuffers) (isRefused bool) {
-	if availableBytes >= min(reserveBytes/2+uint64(buffers.Bytes), reserveBytes) {
-		tracker.deleteAllowanceEnd = 0
-		return false
+// getRequiredBytes returns the available space that a write of byteCount bytes to a table needs. The log
+// is truncated only after a flush, so that may use a quarter of the log's reservation, or else an eighth of what is left.
+func (reserved reservations) getRequiredBytes(byteCount uint64, isFlush bool) uint64 {
+	if isFlush {
+		return byteCount + min(7*byteCount, reserved.logBytes/4*3)
 	}
-	writtenBytes := buffers.GetFlushedBytes() + buffers.Bytes
-	if tracker.deleteAllowanceEnd == 0 {
-		tracker.deleteAllowanceEnd = writtenBytes + min(int64(reserveBytes/16), tracker.WriteBufferBytes/8)
-	}
-	return writtenBytes > tracker.deleteAllowanceEnd || buffers.Bytes > buffers.BudgetBytes
+	return byteCount + reserved.logBytes + reserved.flushBytes
 }

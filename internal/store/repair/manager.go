@@ -68,7 +68,7 @@ type Options struct {
 
 	// Replicas, Disk and GetHistory give the current state of the store.
 	Replicas   ReplicaSet
-	Disk       *diskspace.Tracker
+	Disk       *diskspace.Allocator
 	GetHistory func() time.Duration
 	// OnStartLoss runs for each loss that a start finds.
 	OnStartLoss func()

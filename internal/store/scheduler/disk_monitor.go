@@ -3,7 +3,6 @@ package scheduler
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -11,35 +10,21 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/volume"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // DiskMonitor frees and measures the space of the node's volumes, and reports their health.
 type DiskMonitor struct {
-	*diskspace.Tracker
-	scheduler     *Scheduler
-	volumes       *volume.FS
-	dataDirectory string
-	onFailure     func(error)
-	isReclaiming  bool
+	*diskspace.Allocator
+	scheduler    *Scheduler
+	volumes      *volume.FS
+	onFailure    func(error)
+	isReclaiming bool
 }
 
 // NewDiskMonitor returns a monitor that updates scheduler.Disk. onFailure reports an error after which the node must stop.
-func NewDiskMonitor(scheduler *Scheduler, volumes *volume.FS, dataDirectory string, onFailure func(error)) *DiskMonitor {
-	return &DiskMonitor{Tracker: scheduler.Disk, scheduler: scheduler, volumes: volumes, dataDirectory: dataDirectory, onFailure: onFailure}
-}
-
-// MeasureDisk returns the usage of the node's volume that is closest to its reserve; the tables and the
-// log may be linked to volumes of their own. It blocks on I/O, and is safe for concurrent use.
-func (monitor *DiskMonitor) MeasureDisk() (env.DiskUsage, error) {
-	var usages []env.DiskUsage
-	for _, name := range []string{".", volume.TableDirectoryName, volume.LogDirectoryName} {
-		usage, err := monitor.volumes.GetDiskUsage(filepath.Join(monitor.dataDirectory, name))
-		if err != nil {
-			return env.DiskUsage{}, err
-		}
-		usages = append(usages, usage)
-	}
-	return monitor.SelectFullestVolume(usages), nil
+func NewDiskMonitor(scheduler *Scheduler, volumes *volume.FS, onFailure func(error)) *DiskMonitor {
+	return &DiskMonitor{Allocator: scheduler.Disk, scheduler: scheduler, volumes: volumes, onFailure: onFailure}
 }
 
 // ReclaimFiles unlinks obsolete files and measures the free space.
@@ -53,10 +38,11 @@ func (monitor *DiskMonitor) ReclaimFiles() {
 		target = hlc.MaxTimestamp
 	}
 	monitor.scheduler.engine.LimitSpares(monitor.scheduler.GetSpareBytes(), target)
-	var usage env.DiskUsage
+	monitor.SetTableBytes(monitor.scheduler.compactions.tableBytes)
+	var measurement diskspace.Measurement
 	env.RunTask(monitor.scheduler.Executor, monitor.scheduler.Loop, env.TaskFlush, func() (err error) {
 		if err = monitor.scheduler.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
-			usage, err = monitor.MeasureDisk()
+			measurement, err = monitor.RefillBallasts()
 		}
 		return err
 	}, func(err error) {
@@ -65,17 +51,22 @@ func (monitor *DiskMonitor) ReclaimFiles() {
 			return
 		}
 		monitor.isReclaiming = false
-		monitor.RecordDiskUsage(usage)
+		monitor.RecordDiskUsage(measurement)
 	})
 }
 
-// RecordDiskUsage makes the replicas refuse what usage leaves no space for.
-func (monitor *DiskMonitor) RecordDiskUsage(usage env.DiskUsage) {
-	wasFull := monitor.IsFull()
-	diskState := monitor.RecordUsage(usage, diskspace.WriteBuffers{
-		Bytes: monitor.scheduler.engine.GetBufferBytes(), BudgetBytes: monitor.scheduler.GetBufferBudget(),
-		GetFlushedBytes: func() int64 { return monitor.scheduler.engine.GetStats().FlushedBytes },
-	})
+// PrepareRollback removes the ballasts while the next start may be that of a release which cannot use them. It blocks on I/O.
+func (monitor *DiskMonitor) PrepareRollback() error {
+	if known := monitor.scheduler.clusterVersion; known == 0 || version.PersistentBallast.IsEnabled(known) {
+		return nil
+	}
+	return monitor.RemoveBallasts()
+}
+
+// RecordDiskUsage makes the replicas refuse what measurement leaves no space for.
+func (monitor *DiskMonitor) RecordDiskUsage(measurement diskspace.Measurement) {
+	wasFull, usage, diskState := monitor.IsFull(), measurement.Usage, measurement.State
+	monitor.RecordMeasurement(measurement)
 	if diskState.RefusesPuts && !wasFull {
 		monitor.scheduler.Logger.Warn("the disk is nearly full; shards without a quorum of other disks refuse puts", "available_bytes", usage.AvailableBytes)
 	}

@@ -90,8 +90,7 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	// After the history was raised, threshold stays below the shard's for the added time.
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
 	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
-	// A step that frees no space must not spend the log budget, which reads need.
-	if isStepDue && !leader.NeedsLogBudget() || scheduler.isEarlyGCDue(local, heldThreshold) {
+	if isStepDue || scheduler.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)

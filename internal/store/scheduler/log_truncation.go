@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -49,9 +50,8 @@ func (scheduler *Scheduler) TruncateLog() {
 		(scheduler.Replicas.GetShardCount() == 0 && lowestTimestamp != hlc.MaxTimestamp) || scheduler.mustReleaseLog(physicalTime)
 	// A segment that is released early can be overwritten before it is due, and so be recycled.
 	isAging := scheduler.log.GetRecyclableTimestamp() < scheduler.Erasure.getScheduledTarget(physicalTime).Add(3*scheduler.Erasure.GetSlack())
-	// Range deletes must not grow the log on a disk that is short of space.
-	isSpaceNeeded := scheduler.Disk.RefusesPointDeletes() && scheduler.log.GetRecyclableTimestamp() != hlc.MaxTimestamp
-	if logBytes <= limit && !isOld && !isAging && !isSpaceNeeded {
+	limit = min(limit, scheduler.limitLogOnFullDisk())
+	if logBytes <= limit && !isOld && !isAging {
 		return
 	}
 	now, rotationInterval := scheduler.Loop.GetMonotonicTime(), min(scheduler.Erasure.GetSlack()/2, 5*time.Second)
@@ -78,6 +78,28 @@ func (scheduler *Scheduler) TruncateLog() {
 		scheduler.releasePins(pins, logBytes, waitsForFollowers, isUrgent, isOld)
 		previous = pins
 	}
+}
+
+// limitLogOnFullDisk keeps the growth of the log within its reservation, whatever the size of a segment, and returns the size above which
+// the log must be truncated. It seals a segment after each step of writes. That stays for one more step, because followers may lack its entries.
+func (scheduler *Scheduler) limitLogOnFullDisk() int64 {
+	if !scheduler.Disk.RefusesPointDeletes() {
+		scheduler.writtenBytesAtSeal = 0
+		return scheduler.LogBytes
+	}
+	usage, stats, logBytes := scheduler.Disk.GetUsage(), scheduler.log.GetStats(), scheduler.log.GetBytes()
+	stepBytes := min(scheduler.Disk.GetLogReserve(usage), usage.AvailableBytes) / 16
+	switch growthBytes := stats.WrittenBytes - min(scheduler.writtenBytesAtSeal, stats.WrittenBytes); {
+	case growthBytes <= stepBytes:
+		return scheduler.LogBytes
+	case stats.SegmentCount == 1 || scheduler.writtenBytesAtSeal == 0:
+		scheduler.log.SealSegment()
+		scheduler.writtenBytesAtSeal = stats.WrittenBytes + uint64(scheduler.log.GetBytes()-logBytes) + env.DirectBlockBytes
+		return scheduler.LogBytes
+	case growthBytes <= 4*stepBytes: // TruncateLog waits for live followers up to twice the limit.
+		return (logBytes + 1) / 2
+	}
+	return 0
 }
 
 // releasePins truncates each group of pins that can be, and prepares that for the others.

@@ -89,10 +89,10 @@ func (scheduler *Scheduler) mustReleaseLog(physicalTime hlc.Timestamp) bool {
 
 // getSpaceOptions returns the options that the compactions of all shards share.
 func (scheduler *Scheduler) getSpaceOptions() lsm.PlanOptions {
-	state, usage := &scheduler.compactions, scheduler.Disk.GetUsage()
+	state := &scheduler.compactions
 	options := lsm.PlanOptions{
 		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: scheduler.Disk.IsFull(), MinReclaimedFraction: cheapGarbageFraction,
-		MaxReclamationBytes: max(int64(usage.AvailableBytes)-int64(scheduler.Disk.GetLogReserve(usage))-state.runningBytes, 0),
+		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0),
 	}
 	if options.IsDiskFull {
 		options.MinReclaimedFraction = fullDiskGarbageFraction

@@ -85,7 +85,7 @@ type Options struct {
 	Logger    *slog.Logger
 	Replicas  ReplicaSet
 	Snapshots OutgoingSnapshots
-	Disk      *diskspace.Tracker
+	Disk      *diskspace.Allocator
 	Erasure   *ErasureSchedule
 	Scrubber  *Scrubber
 }
@@ -106,6 +106,8 @@ type Scheduler struct {
 	checkpointedEntryCount int64
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
+	// writtenBytesAtSeal counts the log's writes through the header of the last segment that limitLogOnFullDisk has started.
+	writtenBytesAtSeal uint64
 
 	sweep          sweepState
 	clusterVersion uint32

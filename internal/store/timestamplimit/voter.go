@@ -17,12 +17,8 @@ type VoterReporter struct {
 }
 
 // PollVoter raises the node's floor, and calls done once that is durable. done gets the report of the
-// local replica of shard id at the time of the call, or nil if there is no verified one, or no log budget for floor.
+// local replica of shard id at the time of the call, or nil if there is no verified one.
 func (reporter *VoterReporter) PollVoter(id identity.ShardID, floor hlc.Timestamp, done func(*storepb.VoterReport)) {
-	if !reporter.Host.CanSyncFloor(floor) {
-		done(nil)
-		return
-	}
 	reporter.Host.RaiseFloor(floor)
 	var report *storepb.VoterReport
 	if voter := reporter.FindReplica(id); voter != nil {
