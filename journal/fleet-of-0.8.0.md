@@ -12,3 +12,34 @@ One 32-core machine runs 20 nodes at the fleet's rate, on one disk and without a
 
 The third needs the whole fleet, since cells, the directory's load and recovery elections depend on its size.
 The generators are 64 machines, because one link carries about 25,000 rows/s.
+
+## Release 0.7.0
+
+120 four-core servers in three zones, 9,000 shards, 60,000 tenants, mutual TLS and `--repair-delay 60s`; 64 three-core generators with three clients each.
+Each phase ran once, with up to 0.3 GB of tables and 1.2 GB of log per node. The hosts are shared: they took a median 6% of a server's time, and up to 64%.
+Latencies are the median generator's, in ms. The checker compared 102 million writes and 88 million reads, and found no violation.
+
+| Rows/s | Rows/s per core | Echo p50 / p99 | Read p50 / p99 | Write p50 / p99 | Failed calls |
+|---|---|---|---|---|---|
+| 470,400 | 9,460 | 4.8 / 28 | 18 / 80 | 27 / 89 | 4 cutoff timeouts, on two generators whose echo had a p99 of 0.4 to 1.1 s |
+| 992,300 of 1,000,000 | 12,950 | 18 / 76 | 65 / 244 | 75 / 257 | 58,132, of which 58,005 on two generators whose echo had a p99 of 0.2 to 2 s |
+
+Release 0.5.0 had 10,100 and 14,800 rows/s per core without TLS, on other machines, whose echo took 3.2 / 12 ms. The pairs are not comparable.
+
+| Fault at 470,400 rows/s | Longest write in the worst second (about 0.2 s without a fault) | Failed calls | Replicas copied |
+|---|---|---|---|
+| A zone is cut off for 25 s; returns | 1.1 s; 1.9 s | 18 cutoff timeouts | 0 |
+| Five nodes are drained and restarted in turn | 0.5 s | 19,359 on one generator whose echo took 0.3 to 0.5 s at the median; 2 elsewhere | 0 |
+| All lose power | 16 s; normal 16 s after the start | 1,026,636 | 0 |
+| One machine with 359 replicas is lost | Under 0.9 s | 0 | 421, to 27 nodes |
+
+What it showed:
+
+- **Placement holds at this size.** No brief fault copied a replica.
+- **The client refused 967,000 calls just as service resumed** after the power loss, although the remaining backlog drained in 6 s.
+- **A zone's return delayed writes for longer than its loss.**
+- **Leaderships never settle:** 35 transfers per second without a fault. Yet machines that lost a third of their CPU time kept a full share.
+- A read waits 8.7 ms for its confirmation, and a write 2.9 ms for its batch and 13.8 ms for its commit. A sync takes 2.1 ms, and one is in progress 59% of the time.
+- At the higher rate the network is the limit: the bare echo took almost four times as long, while the median server used 0.63 of its four cores.
+
+A mistake: the power loss also ended the echo servers and the metric samplers, so the last two phases have only logs and the generators' records.
