@@ -132,6 +132,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Copysets, and how shards reach them](copyset-placement.md)
 - [Cells: two prompt peers, and many receivers of a repair](cell-placement.md)
 - [Serving while a minority of the disks is full](full-minority.md)
+- [One allocator for disk space](disk-allocator.md)
 - [Export, count and verify at any size](bulk-reads.md)
 - [Splits and leadership transfers](leader-balancing.md)
 - [Why 900 machines never settled](fleet-convergence.md)

@@ -26,8 +26,4 @@ A follower that has fallen behind applies no later purge. Its erasure waits unti
 It is no healthy voter either. The first version still counted it, so `status` promised two more failures for a shard that one would stop.
 Snapshots ignore the rule: they carry no size, and only a smaller one can free the disk. One that [does not fit](bugs/snapshot-needs-disk-space.md) is written until it fails.
 
-## Not built
-
-One allocator with a ballast file, in place of the five thresholds. The reserve is only free space, so another program can take it, and that causes most of the
-[known issues](../docs/known-issues.md) of full disks. A ballast of half the reserve would prevent those states. It needs `fallocate`, release in steps, accounting per volume,
-and a size that many local nodes on one disk can afford.
+The [allocator](disk-allocator.md) later replaced half of the reserve by the sum of its reservations.

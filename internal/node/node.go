@@ -128,7 +128,7 @@ func Start(config Config) (*Node, error) {
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
 		Founding: config.Founding, Seed: config.Seed, Recoveries: config.Recovery.History, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
-		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
+		Loop: config.Loop, Executor: config.Executor, FS: node.Store.Disk.WrapFS(config.FS), Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		Router: node.Coordinator.GetRouter(), Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
 		Retention: &directorypb.RetentionFlags{
