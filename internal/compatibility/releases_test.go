@@ -3,10 +3,6 @@ package compatibility_test
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/cli"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 	_ "github.com/wilvane/tidemark/internal/simulation" // The test cache must depend on what the tests build.
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -40,19 +35,15 @@ func runCommand(t *testing.T, input string, arguments ...string) string {
 	return string(output)
 }
 
-func buildCommand(t *testing.T, sourceDirectory, packagePath, linkerFlags string) string {
+func buildCommand(t *testing.T, sourceDirectory, packagePath string) string {
 	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	runCommand(t, "", "go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags", linkerFlags, "-o", path, packagePath)
+	runCommand(t, "", "go", "-C", sourceDirectory, "build", "-buildvcs=false", "-o", path, packagePath)
 	return path
 }
 
-// buildPreviousCommand builds a command of the baseline. Without one, it builds this source without its latest cluster version.
+// buildPreviousCommand builds a command of the baseline.
 func buildPreviousCommand(t *testing.T, packagePath string) string {
-	if _, err := os.Stat(baselineArchive); errors.Is(err, fs.ErrNotExist) {
-		limit := fmt.Sprint("-X github.com/wilvane/tidemark/internal/version.clusterVersionLimit=", version.LatestClusterVersion-1)
-		return buildCommand(t, repositoryRoot, packagePath, limit)
-	}
 	sourceDirectory := t.TempDir()
 	runCommand(t, "", "tar", "-xzf", baselineArchive, "-C", sourceDirectory)
-	return buildCommand(t, sourceDirectory, packagePath, "")
+	return buildCommand(t, sourceDirectory, packagePath)
 }

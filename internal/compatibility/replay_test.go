@@ -25,7 +25,7 @@ var replayedCommands = []protoreflect.Name{
 
 func TestReleasesAgreeAtThePreviousClusterVersion(t *testing.T) {
 	t.Parallel()
-	previous, current := buildPreviousCommand(t, replayPackage), buildCommand(t, repositoryRoot, replayPackage, "")
+	previous, current := buildPreviousCommand(t, replayPackage), buildCommand(t, repositoryRoot, replayPackage)
 	clusterVersion := strings.TrimSpace(runCommand(t, "", previous, "max-version"))
 
 	t.Run("stored fields", func(t *testing.T) {
@@ -73,7 +73,7 @@ func listAddedFields(previous, current string) (names []string) {
 // At the latest version, the gated fields look like fields without a gate.
 func TestFieldWithoutAGateIsFound(t *testing.T) {
 	t.Parallel()
-	replay := buildCommand(t, repositoryRoot, replayPackage, "")
+	replay := buildCommand(t, repositoryRoot, replayPackage)
 	listFields := func(clusterVersion int) string {
 		return runCommand(t, "", replay, "fields", fmt.Sprint(clusterVersion))
 	}

@@ -41,7 +41,7 @@ type Tuning struct {
 
 // GetMaxVersion returns the highest cluster version that the node supports.
 func (tuning Tuning) GetMaxVersion() uint32 {
-	return cmp.Or(tuning.MaxVersion, version.GetMaxClusterVersion())
+	return cmp.Or(tuning.MaxVersion, version.LatestClusterVersion)
 }
 
 func (tuning Tuning) applyDefaults() Tuning {

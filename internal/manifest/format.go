@@ -156,7 +156,7 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 }
 
 func (set checkpointSet) applyPayload(payload []byte, removals removalSet, contents *fileContents) error {
-	if err := editSchema.CheckFields(payload, version.GetMaxClusterVersion()); err != nil {
+	if err := editSchema.CheckFields(payload, version.LatestClusterVersion); err != nil {
 		return err
 	}
 	var edit manifestpb.Edit

@@ -67,5 +67,5 @@ func discardUnknownClientFields(path protopath.Values) error {
 }
 
 func checkClusterVersion(clusterVersion uint32) error {
-	return version.CheckSupport(clusterVersion, version.GetMaxClusterVersion())
+	return version.CheckSupport(clusterVersion, version.LatestClusterVersion)
 }

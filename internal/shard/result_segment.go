@@ -58,7 +58,7 @@ func encodeResultSegment(records []*shardpb.ClientResults) *resultSegment {
 }
 
 func decodeResultSegment(stored *lsm.MetadataSegment) (*resultSegment, error) {
-	if err := metadataSchema.CheckFields(stored.Data, version.GetMaxClusterVersion()); err != nil {
+	if err := metadataSchema.CheckFields(stored.Data, version.LatestClusterVersion); err != nil {
 		return nil, fmt.Errorf("metadata segment: %w", err)
 	}
 	segment := newResultSegment(stored)

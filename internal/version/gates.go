@@ -1,9 +1,6 @@
 package version
 
-import (
-	"fmt"
-	"strconv"
-)
+import "fmt"
 
 // The cluster version says which replicated behavior and which stored formats a cluster uses. See docs/compatibility.md.
 const (
@@ -55,21 +52,6 @@ var GatedFields = map[string]Gate{
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
 // State.ClusterVersion. Peer messages and the node's files may follow Directory.GetClusterVersion.
 func (gate Gate) IsEnabled(clusterVersion uint32) bool { return clusterVersion >= uint32(gate) }
-
-// clusterVersionLimit is set through the linker, to build a stand-in for the previous release.
-var clusterVersionLimit string
-
-// GetMaxClusterVersion returns the highest cluster version that this binary supports.
-func GetMaxClusterVersion() uint32 {
-	if clusterVersionLimit == "" {
-		return LatestClusterVersion
-	}
-	limit, err := strconv.ParseUint(clusterVersionLimit, 10, 32)
-	if err != nil || limit < FirstClusterVersion || limit > LatestClusterVersion {
-		panic(fmt.Sprintf("clusterVersionLimit is %q, expected %d to %d", clusterVersionLimit, FirstClusterVersion, LatestClusterVersion))
-	}
-	return uint32(limit)
-}
 
 // CheckSupport fails if clusterVersion is above maxVersion, the highest that the binary supports.
 func CheckSupport(clusterVersion, maxVersion uint32) error {

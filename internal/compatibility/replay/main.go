@@ -34,7 +34,7 @@ func runCommand(name string, arguments []string) (err error) {
 	}
 	switch {
 	case name == "max-version" && len(numbers) == 0:
-		_, err = fmt.Println(version.GetMaxClusterVersion())
+		_, err = fmt.Println(version.LatestClusterVersion)
 		return err
 	case name == "fields" && len(numbers) == 1:
 		printStoredFields(os.Stdout, uint32(numbers[0]))
