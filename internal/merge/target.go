@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store/snapshot"
 )
 
 const (
@@ -228,7 +229,8 @@ func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 	var delay time.Duration
 	if byteCount > 0 && !next.IsLastPass {
 		target.chunkIndexes = append(target.chunkIndexes[len(target.chunkIndexes)/maxVoterLag:], target.leader.GetState().AppliedIndex)
-		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(target.Store.GetBudgets().SnapshotBytesPerSecond)
+		bytesPerSecond := min(target.Store.GetBudgets().SnapshotBytesPerSecond, snapshot.BaseBytesPerSecond)
+		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(bytesPerSecond)
 	}
 	target.scheduleStep(delay, target.copyChunk)
 }

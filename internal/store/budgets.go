@@ -7,7 +7,7 @@ import (
 )
 
 // DefaultSnapshotBytesPerSecond is the default of Budgets.SnapshotBytesPerSecond.
-const DefaultSnapshotBytesPerSecond = 64 << 20
+const DefaultSnapshotBytesPerSecond = 512 << 20
 
 // crossShardOperationBytes is the memory that a node needs for each operation of a cross-shard write. It may
 // decode the write as the gateway, as the home shard and as a participant, and then it fills the write buffers.

@@ -70,8 +70,7 @@ type Sender struct {
 	SenderOptions
 	transfers    []*outgoingSnapshot
 	runningCount int
-	// nextSendTime is when the rate limit permits another chunk.
-	nextSendTime time.Duration
+	pacer        pacer
 	// catchUpDeadlines hold how long each shard's log is kept after the last snapshot that its replica sent.
 	catchUpDeadlines     map[identity.ShardID]time.Duration
 	sentCount, sentBytes uint64
@@ -79,7 +78,10 @@ type Sender struct {
 
 // NewSender returns a Sender without transfers.
 func NewSender(options SenderOptions) *Sender {
-	return &Sender{SenderOptions: options, catchUpDeadlines: map[identity.ShardID]time.Duration{}}
+	return &Sender{
+		SenderOptions: options, catchUpDeadlines: map[identity.ShardID]time.Duration{},
+		pacer: pacer{latencies: options.Liveness, maxBytesPerSecond: options.BytesPerSecond},
+	}
 }
 
 type outgoingSnapshot struct {
@@ -221,8 +223,7 @@ func (sender *Sender) readSnapshotChunk(transfer *outgoingSnapshot) {
 			sender.OnReadError(transfer.leader, err)
 		default:
 			now := sender.Loop.GetMonotonicTime()
-			sendTime := max(sender.nextSendTime, now)
-			sender.nextSendTime = sendTime + time.Duration(int64(chunk.SizeVT())*int64(time.Second)/sender.BytesPerSecond)
+			sendTime := sender.pacer.reserveSendTime(now, chunk.SizeVT(), sender.Liveness.GetNodeID(), transfer.follower.GetNode())
 			sender.Loop.Schedule(sendTime-now, func() { sender.sendSnapshotChunk(transfer, chunk, sendTime) })
 			if !chunk.IsLast {
 				transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
