@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// agedTableRatio is the least ratio of a node's tables to its memory and page cache.
-	agedTableRatio   = 5
 	evictionInterval = 100 * time.Millisecond
 	// extentBytes is a multiple of the largest page, which the kernel evicts only as a whole.
 	extentBytes = 2 << 20
@@ -51,7 +49,7 @@ func listExtents(dataDirectory string) (extents []extent, totalBytes int64, err 
 
 // fillTables applies the profile's writes and range deletes at full speed, until every node's tables have the aged size.
 func (run *run) fillTables(ctx context.Context) error {
-	requiredBytes := agedTableRatio * (run.nodeMemoryMiB<<20 + run.getPageCacheBytes())
+	requiredBytes := run.tableRatio * (run.nodeMemoryMiB<<20 + run.getPageCacheBytes())
 	for {
 		smallestBytes := int64(math.MaxInt64)
 		for _, directory := range run.dataDirectories {
@@ -65,7 +63,7 @@ func (run *run) fillTables(ctx context.Context) error {
 		if smallestBytes >= requiredBytes {
 			return nil
 		}
-		report, err := run.writeRows(ctx, "--rate=0", "--duration=20s", fmt.Sprint("--seed=", smallestBytes))
+		report, err := run.writeRows(ctx, append([]string{"--rate=0", "--duration=20s", fmt.Sprint("--seed=", smallestBytes)}, run.fillFlags...)...)
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type options struct {
 	generator                   string
 	postgresWorkerCount         uint8
 	clusterDirectory            string
+	tableRatio                  int64
+	fillFlags                   []string
 	extraServerFlags            []string
 	extraWorkloadFlags          []string
 
@@ -72,6 +74,8 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&parsed.nodeCount, "nodes", parsed.nodeCount, "the number of nodes; the rate and the shards are in proportion")
 	flags.IntVar(&parsed.clientCount, "clients", parsed.clientCount, "the number of clients, over all generators")
 	flags.Int64Var(&parsed.nodeMemoryMiB, "node-memory-mib", parsed.nodeMemoryMiB, "each node's --memory; 0 divides half of the machine's")
+	flags.Int64Var(&parsed.tableRatio, "table-ratio", 5, "for aged: the least ratio of a node's tables to its memory and page cache")
+	flags.StringArrayVar(&parsed.fillFlags, "fill-flag", nil, "for aged: a further flag of the 'workload run' that fills the tables; repeatable")
 	flags.Uint8Var(&parsed.postgresWorkerCount, "postgres-workers", 0, "PostgreSQL's concurrent statements of each type (default: 4)")
 	flags.BoolVar(&parsed.usesTLS, "tls", false, "use mutual TLS between all processes")
 	flags.StringVar(&parsed.clusterDirectory, "dir", "", "keep each server's stopped cluster under this directory, and reuse it")
