@@ -225,7 +225,11 @@ func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identit
 func (store *Store) SplitWithBoundary(id identity.ShardID, keys [][]byte, shardIDs []identity.ShardID, boundary *shardpb.Boundary,
 	done func(*pb.Error),
 ) {
-	if target, failure := store.findReplica(id); failure != nil {
+	target, failure := store.findReplica(id)
+	if failure == nil {
+		failure = target.CheckSplitMemory(keys)
+	}
+	if failure != nil {
 		done(failure)
 	} else {
 		store.FlushReplicas(target, func() { target.Split(keys, shardIDs, boundary, done) })
