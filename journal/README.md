@@ -116,6 +116,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Revocation](revocation.md)
 - [Which request path reaches the speed targets](request-path.md)
 - [The profile after the rebuild of the request path](request-path-profile.md)
+- [Staged requests, and what bounds a call's CPU time](staged-requests.md)
 - [Budgets that add up on small nodes](small-node-memory.md)
 
 ## Clients

@@ -127,9 +127,7 @@ func (socket *Socket) SendOutput() (byteCount int, isFull bool, err error) {
 		return 0, false, nil
 	}
 	unsent := (*socket.output)[socket.sentBytes:]
-	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(socket.descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(unsent))), uintptr(len(unsent)), unix.MSG_NOSIGNAL, 0, 0)
-	byteCount, err = convertResult(count, errno)
+	byteCount, err = socket.sendBytesLocked(unsent)
 	if socket.sentBytes += byteCount; byteCount == len(unsent) {
 		*socket.output = (*socket.output)[:0]
 		outputBuffers.Put(socket.output)
@@ -140,7 +138,14 @@ func (socket *Socket) SendOutput() (byteCount int, isFull bool, err error) {
 
 // SendParts makes one system call for the first of parts, without copying them, and returns how many bytes the kernel accepted.
 func (socket *Socket) SendParts(parts [][]byte) (byteCount int, isFull bool, err error) {
-	var vectors [maxPartsPerCall]unix.Iovec
+	const typicalPartCount = 8 // Clearing the large array takes as long as the rest of a small response.
+	if len(parts) <= typicalPartCount {
+		return socket.sendVectors(parts, make([]unix.Iovec, typicalPartCount))
+	}
+	return socket.sendVectors(parts, make([]unix.Iovec, maxPartsPerCall))
+}
+
+func (socket *Socket) sendVectors(parts [][]byte, vectors []unix.Iovec) (byteCount int, isFull bool, err error) {
 	header, offeredBytes := unix.Msghdr{Iov: &vectors[0]}, 0
 	parts = parts[:min(len(parts), len(vectors))]
 	header.SetIovlen(len(parts))
@@ -150,9 +155,19 @@ func (socket *Socket) SendParts(parts [][]byte) (byteCount int, isFull bool, err
 	}
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
-	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&header)), unix.MSG_NOSIGNAL)
-	byteCount, err = convertResult(count, errno)
+	if len(parts) == 1 {
+		byteCount, err = socket.sendBytesLocked(parts[0])
+	} else {
+		count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&header)), unix.MSG_NOSIGNAL)
+		byteCount, err = convertResult(count, errno)
+	}
 	return byteCount, byteCount < offeredBytes, err
+}
+
+func (socket *Socket) sendBytesLocked(data []byte) (byteCount int, err error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(socket.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	return convertResult(count, errno)
 }
 
 // convertResult treats a transfer that would block as one of zero bytes.

@@ -9,7 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxEventsPerCycle = 1024
+const (
+	maxEventsPerCycle = 1024
+	edgeTriggerEvents = unix.EPOLLET | unix.EPOLLRDHUP
+)
 
 // Watch is a file descriptor that a loop waits for. Only the loop may use it.
 type Watch struct {
@@ -22,12 +25,21 @@ type Watch struct {
 // Watch calls onReady in each cycle in which descriptor is readable or has failed, until Close.
 // A call may be spurious. Only the loop may call it.
 func (loop *Loop) Watch(descriptor int, onReady func(isReadable, isWritable bool)) (*Watch, error) {
-	return loop.poller.addWatch(descriptor, onReady)
+	return loop.poller.addWatch(descriptor, unix.EPOLLIN, onReady)
 }
 
-// WatchClient is Watch for a descriptor that a paced loop checks only at its ticks.
+// WatchClient is Watch for a descriptor that a paced loop checks only at its ticks. It is edge-triggered, which saves
+// polling each descriptor a second time: an owner that may have left input, or space for its output, calls RepeatEvents.
 func (loop *Loop) WatchClient(descriptor int, onReady func(isReadable, isWritable bool)) (*Watch, error) {
-	return loop.clients.addWatch(descriptor, onReady)
+	return loop.clients.addWatch(descriptor, unix.EPOLLIN|edgeTriggerEvents, onReady)
+}
+
+// SetClientEventsEnd makes callback run after each round of calls by the watches of WatchClient. Only the loop may call it.
+func (loop *Loop) SetClientEventsEnd(callback func()) { loop.finishClientEvents = callback }
+
+// RepeatEvents makes a watch of WatchClient report its descriptor again if that is still ready.
+func (watch *Watch) RepeatEvents() error {
+	return watch.set.setInterest(unix.EPOLL_CTL_MOD, watch.descriptor, watch.events)
 }
 
 // SetWriteInterest selects whether onReady is also called while the descriptor is writable.
@@ -48,7 +60,7 @@ func (watch *Watch) setEvent(event uint32, isInterested bool) error {
 		return nil
 	}
 	watch.events ^= event
-	return watch.set.setInterest(unix.EPOLL_CTL_MOD, watch.descriptor, watch.events)
+	return watch.RepeatEvents()
 }
 
 // Close ends the watch. The caller closes the descriptor afterwards.
@@ -76,11 +88,11 @@ func newWatchSet() (*watchSet, error) {
 	return &watchSet{descriptor: descriptor, events: make([]unix.EpollEvent, 0, maxEventsPerCycle)}, nil
 }
 
-func (set *watchSet) addWatch(descriptor int, onReady func(isReadable, isWritable bool)) (*Watch, error) {
-	if err := set.setInterest(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN); err != nil {
+func (set *watchSet) addWatch(descriptor int, events uint32, onReady func(isReadable, isWritable bool)) (*Watch, error) {
+	if err := set.setInterest(unix.EPOLL_CTL_ADD, descriptor, events); err != nil {
 		return nil, err
 	}
-	watch := &Watch{set: set, descriptor: descriptor, onReady: onReady, events: unix.EPOLLIN}
+	watch := &Watch{set: set, descriptor: descriptor, onReady: onReady, events: events}
 	set.watches = append(set.watches, make([]*Watch, max(descriptor+1-len(set.watches), 0))...)
 	set.watches[descriptor] = watch
 	return watch, nil
@@ -107,6 +119,10 @@ func (set *watchSet) collectEvents(timeout time.Duration) {
 func (set *watchSet) dispatchEvents() {
 	for _, event := range set.events {
 		if watch := set.watches[event.Fd]; watch != nil {
+			// The end of the input has no further edge, and a read that returns bytes does not report it.
+			if event.Events&unix.EPOLLRDHUP != 0 {
+				_ = watch.setEvent(edgeTriggerEvents, false) // Modifying an open watch cannot fail.
+			}
 			events := event.Events & (watch.events | unix.EPOLLERR | unix.EPOLLHUP) // The interest may have changed since.
 			watch.onReady(events&^unix.EPOLLOUT != 0, events&unix.EPOLLOUT != 0)
 		}

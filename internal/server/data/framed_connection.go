@@ -40,6 +40,7 @@ type framedConnection struct {
 
 	// Received bytes pass through input, then header and message, and then requests.
 	input, header, message, requests []byte
+	inlineHeader                     [framed.HeaderBytes]byte
 	// large is set while message is above MinUnmeteredBytes.
 	large *largeMessage
 	// isDelegated is set while a goroutine waits or decodes for the connection, which reads nothing meanwhile.
@@ -94,20 +95,21 @@ func (connection *framedConnection) handleReady(isReadable, isWritable bool) {
 	if isReadable && !connection.watch.HasReadInterest() {
 		connection.close() // Only a failed socket is reported without interest.
 	} else if isReadable {
-		connection.resumeReceiving()
+		stages := &connection.server.stages
+		stages.readableConnections = append(stages.readableConnections, connection)
 	}
 }
 
 // resumeReceiving starts the connection's share of requests. It reads only after all earlier input has been admitted.
 func (connection *framedConnection) resumeReceiving() {
-	remainingCount := maxRequestsPerCycle
+	remainingCount, isReadable := maxRequestsPerCycle, true
 	if connection.input = connection.processInput(connection.input, &remainingCount); len(connection.input) == 0 {
 		connection.input = nil
 	}
 	mayRead := func() bool {
 		return remainingCount > 0 && connection.canAdmit() && !connection.hasInput() && !connection.isInputEnded
 	}
-	for readCount, isReadable := 0, true; isReadable && readCount < maxReadsPerCycle && mayRead(); readCount++ {
+	for readCount := 0; isReadable && readCount < maxReadsPerCycle && mayRead(); readCount++ {
 		input, err := connection.socket.ReceiveBytes(connection.owner.receiveBuffer)
 		if isReadable = len(input) == len(connection.owner.receiveBuffer); err == nil {
 			input, err = connection.decryptInput(input)
@@ -128,6 +130,8 @@ func (connection *framedConnection) resumeReceiving() {
 		connection.server.Loop.Post(connection.resumeReceiving)
 	case canAdmit && connection.isInputEnded:
 		connection.closeAfterResponses()
+	case canAdmit && isReadable && connection.watch.RepeatEvents() != nil:
+		connection.close()
 	}
 }
 

@@ -18,6 +18,9 @@ type framedSender struct {
 	batches               []*responseBatch
 	parts                 [][]byte
 	batchIndex, partIndex int
+	// These are the first arrays of batches and parts, which then cost no cache miss.
+	inlineBatches [1]*responseBatch
+	inlineParts   [3][]byte
 }
 
 func (connection *framedConnection) requestSend(isFlushCertain bool) {
@@ -43,7 +46,12 @@ func (connection *framedConnection) flushResponses() {
 
 // resumeSending runs on the loop.
 func (connection *framedConnection) resumeSending() {
-	if isBlocked := connection.sendResponses(true); !connection.isClosed.Load() && connection.watch.SetWriteInterest(isBlocked) != nil {
+	isBlocked := connection.sendResponses(true)
+	if connection.isClosed.Load() {
+		return
+	}
+	// After maxFlushBytes, the socket may still be writable.
+	if connection.watch.SetWriteInterest(isBlocked) != nil || isBlocked && connection.watch.RepeatEvents() != nil {
 		connection.close()
 	}
 }

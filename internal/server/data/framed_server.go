@@ -71,6 +71,8 @@ func (owner *FramedServer) greetConnection(accepted net.Conn) {
 		return
 	}
 	connection.initialize(server, caller, connection)
+	sender := &connection.sender
+	connection.header, sender.batches, sender.parts = connection.inlineHeader[:0], sender.inlineBatches[:0], sender.inlineParts[:0]
 	owner.running.Add(1)
 	connection.lifetime, connection.cancel = context.WithCancel(owner.lifetime)
 	server.Loop.Post(connection.open)

@@ -20,6 +20,7 @@ type Server struct {
 	waitingScanBudget, retainedInputBudget limiter.Limiter
 	scheduler                              scheduler
 	unflushed                              connectionQueue
+	stages                                 loopStages
 }
 
 // NewServer returns a server that needs RegisterService before the node starts.
@@ -34,6 +35,8 @@ func NewServer(shared *backend.Backend) *Server {
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
 	server.serve = serve
 	server.scheduler.initialize(server.Budgets.Requests.Limit, server.Loop)
+	server.Loop.SetClientEventsEnd(server.stages.receiveRequests)
+	server.stages.encodeResponsesFunc = server.stages.encodeResponses
 	server.Loop.SetFlush(func(maxDelay time.Duration) {
 		server.scheduler.finishCycle()
 		server.unflushed.flushAfterCycle(maxDelay)

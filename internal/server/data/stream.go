@@ -41,6 +41,8 @@ type clientStream struct {
 	mutex sync.Mutex
 	// batches wait to be sent.
 	batches []*responseBatch
+	// inlineBatches is the first array of batches, which then costs no cache miss.
+	inlineBatches [1]*responseBatch
 	// unansweredCount decreases, and isClosed changes, only under mutex.
 	unansweredCount atomic.Int64
 	isClosed        atomic.Bool
@@ -63,6 +65,7 @@ type streamCall struct {
 
 func (stream *clientStream) initialize(server *Server, caller guard.Caller, transport streamTransport) {
 	stream.server, stream.caller, stream.transport = server, caller, transport
+	stream.batches = stream.inlineBatches[:0]
 	stream.scans.initialize(server.Loop, stream.getScanLimit)
 	stream.scans.pageBytes.Store(initialPageBytes)
 }
@@ -174,6 +177,8 @@ func (call *streamCall) serveRequest() {
 	call.request = nil
 	if stream := call.stream; request.Write.IsPurge() {
 		stream.server.servePurge(stream, request, call.chargedBytes, stream.isClosed.Load, call.queueResponse)
+	} else if request.Write != nil && call.isDirect {
+		stream.server.serve(request, stream.server.newWriteResponder(call))
 	} else {
 		stream.server.serve(request, call.queueResponse)
 	}
