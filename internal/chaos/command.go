@@ -113,6 +113,8 @@ func newRunCommand() *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", 0, "replace the scenario's load, or its measured peak, with this many rows per second")
 	flags.DurationVar(&options.Duration, "duration", 0, "replace the length of a scenario that repeats its faults")
 	flags.StringVar(&options.Directory, "dir", "", "where the nodes' data goes (default: the temporary directory)")
+	flags.DurationVar(&options.TimelineInterval, "timeline", 0,
+		"at this interval, print the latencies in ms, and each node's leaderships, leader share, request rate, cores and lag")
 	flags.BoolVar(&options.KeepsFiles, "keep", false, "keep the nodes' logs and data after a pass too")
 	return command
 }

@@ -60,6 +60,7 @@ type Harness struct {
 	startTime     time.Time
 	clusterCount  int
 	buffersWrites bool
+	stopTimeline  func()
 	// hasShortHistory is set if the cluster collects old versions during the run.
 	hasShortHistory bool
 
@@ -178,6 +179,7 @@ func (harness *Harness) StartLoad(load workload.Config) {
 	harness.Runner, err = workload.NewRunner(harness.Context, database, load)
 	harness.RequireNoError(err, "start the load")
 	harness.Runner.StartLoad()
+	harness.stopTimeline = harness.startTimeline()
 }
 
 // StartClusterWithLoad starts a cluster and its load, and lets them run for a moment.
@@ -242,6 +244,7 @@ func (harness *Harness) FinishLoad() workload.Check {
 }
 
 func (harness *Harness) closeRunner() workload.Check {
+	harness.stopTimeline()
 	check := harness.Runner.Close()
 	harness.Runner = nil
 	harness.reportViolations(check.Report)

@@ -47,6 +47,8 @@ type Options struct {
 	KeepsFiles bool
 	// Progress receives one line per step.
 	Progress io.Writer
+	// TimelineInterval, if positive, adds a line about the load and the nodes at that interval.
+	TimelineInterval time.Duration
 }
 
 // Metric is one measured value.
