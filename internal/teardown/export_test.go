@@ -1,0 +1,3 @@
+package teardown
+
+func (holder *Holder) GetProcessID() int { return holder.processID }
