@@ -68,8 +68,8 @@ type monitor struct {
 	// retryCounts holds the retries of each route since the last sweep, less those that recoveries allow.
 	retryCounts    map[*pb.Route]int
 	leaderSearches leaderSearches
-	// leaderChecks holds the results of checkLeader for one connection in one sweep, by the route of the attempt.
-	leaderChecks map[*pb.Route]error
+	// leaderChecks holds the results of checkLeader for one connection in one sweep.
+	leaderChecks map[routing.Path]error
 	prober       routing.Prober
 	// stalls holds what the calls have waited for since the last sweep.
 	stalls    map[stall]keyspan.Span
@@ -81,7 +81,7 @@ func newMonitor(client *Client) *monitor {
 	return &monitor{
 		client: client, wake: make(chan struct{}, 1),
 		stalls: map[stall]keyspan.Span{}, leaderSearches: leaderSearches{},
-		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{}, leaderChecks: map[*pb.Route]error{},
+		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{}, leaderChecks: map[routing.Path]error{},
 	}
 }
 
@@ -277,22 +277,22 @@ func (monitor *monitor) retryCalls(calls []withdrawnCall) {
 
 // checkLeader returns an error if a call that has stalled on node has a better path.
 func (monitor *monitor) checkLeader(stalled *call, node identity.NodeID, now time.Duration) (err error) {
-	client, attemptRoute, transferTime := monitor.client, stalled.retry.GetRoute(), routing.GetTransferTime(len(stalled.payload))
+	client, path, transferTime := monitor.client, stalled.retry.GetPath(node), routing.GetTransferTime(len(stalled.payload))
 	isSmall := transferTime < routing.SweepInterval
-	if err, isChecked := monitor.leaderChecks[attemptRoute]; isChecked && isSmall {
+	if err, isChecked := monitor.leaderChecks[path]; isChecked && isSmall {
 		return err
 	}
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
 	segment := stalled.findSegment()
-	if routing.HasBetterPath(node, attemptRoute, segment.Route, transferTime, client.getConnectionsAt(now)) {
+	if routing.HasBetterPath(path, segment.Route, transferTime, client.getConnectionsAt(now)) {
 		err = routing.ErrBetterPath
 	} else {
 		monitor.stalls[stall{node, segment.Route}] = segment.Span
 	}
 	// After a split, the calls of one route may belong to different shards.
-	if isSmall && attemptRoute != nil && segment.Route.GetShard().GetGeneration() == attemptRoute.Shard.Generation {
-		monitor.leaderChecks[attemptRoute] = err
+	if isSmall && path.Route != nil && segment.Route.GetShard().GetGeneration() == path.Route.Shard.Generation {
+		monitor.leaderChecks[path] = err
 	}
 	return err
 }

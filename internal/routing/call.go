@@ -38,7 +38,11 @@ type Call struct {
 	IsReverse bool
 	// ReplicaNode is the node that a read names, or zero.
 	ReplicaNode identity.NodeID
+	isBypass    bool
 }
+
+// GetPath returns the path of the last attempt, which went to node.
+func (call *Call) GetPath(node identity.NodeID) Path { return Path{node, call.route, call.isBypass} }
 
 // MakeCall returns the state of request before its first attempt. It retains only span.
 func MakeCall(request *pb.Request, span keyspan.Span) Call {
@@ -75,6 +79,7 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 	}
 	leader := identity.NodeID(segment.Route.GetLeaderNodeId())
 	isBypassed := connections.IsBypassed(leader)
+	call.isBypass = isBypassed
 	if isBypassed && call.rotation == 0 {
 		call.rotation = uint32(segment.Route.Shard.Id) // The followers share the forwarding.
 	}

@@ -117,7 +117,8 @@ func (prober *Prober) findSuspect(node identity.NodeID, now time.Duration) *susp
 		state = &suspect{node: node, startTime: now, roundTime: -1}
 		prober.suspects[node] = state
 	} else if now-state.reportTime > suspicionLifetime {
-		state.startTime = now
+		// The measurements of an earlier fault would start a bypass before the node could answer a probe.
+		state.startTime, state.pingLatency, state.isSlow = now, 0, false
 	}
 	return state
 }
@@ -192,16 +193,29 @@ func isResponsive(connections Connections, node identity.NodeID) bool {
 	return isUp && silence < StallTimeout
 }
 
-// HasBetterPath reports whether a stalled attempt on node should be withdrawn and repeated. attemptRoute is the route
-// at its start and route the current one. transferTime is the additional silence that its transfer may cause.
-func HasBetterPath(node identity.NodeID, attemptRoute, route *pb.Route, transferTime time.Duration, connections Connections) bool {
-	leader := identity.NodeID(route.GetLeaderNodeId())
+// Path is where an attempt went.
+type Path struct {
+	Node identity.NodeID
+	// Route is the route that Node was selected from.
+	Route *pb.Route
+	// IsBypass is set if Node was to forward the request, because the leader was not reachable.
+	IsBypass bool
+}
+
+// HasBetterPath reports whether a stalled attempt on path should be withdrawn and repeated. route is the current one.
+// transferTime is the additional silence that its transfer may cause.
+func HasBetterPath(path Path, route *pb.Route, transferTime time.Duration, connections Connections) bool {
+	node, leader := path.Node, identity.NodeID(route.GetLeaderNodeId())
 	silence, _ := connections.GetSilence(node)
 	// A node that runs has answered a probe by then, unless the request is still in transfer.
 	isSilent := silence >= 2*StallTimeout+transferTime
 	if leader == node {
 		return isSilent && connections.IsBypassed(node)
 	}
-	hasNewLeader := route.GetLeaderNodeId() != attemptRoute.GetLeaderNodeId()
-	return leader != 0 && (hasNewLeader || isSilent) && (isResponsive(connections, leader) || connections.IsBypassed(leader))
+	isBetter := route.GetLeaderNodeId() != path.Route.GetLeaderNodeId() || isSilent
+	if connections.IsBypassed(leader) {
+		return isBetter
+	}
+	// A node that is cut off from its peers answers probes, but forwards nothing.
+	return leader != 0 && (isBetter || path.IsBypass) && isResponsive(connections, leader)
 }

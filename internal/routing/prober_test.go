@@ -87,3 +87,36 @@ func TestLeaderOfAnEarlierTermIsReachedThroughARelay(t *testing.T) {
 	_, relayedLeader := router.SelectPath(&retry, newRoute(2, 1, "", "", 0, 8), 5)
 	require.EqualValues(t, 4, relayedLeader)
 }
+
+func TestEarlierFaultOfANodeStartsNoBypass(t *testing.T) {
+	var prober Prober
+	connections, segment := NewRouter(RouterOptions{IsUp: func(identity.NodeID) bool { return true }}), Segment{Route: newRoute(1, 1, "", "", 1, 1)}
+	for now := time.Second; now < time.Second+3*SweepInterval; now += SweepInterval {
+		for _, probe := range prober.ReportStall(nil, 1, segment, connections, now, 0) {
+			prober.FinishProbe(probe, segment.Route, probe.Node != 1, now)
+		}
+	}
+	probes := prober.ReportStall(nil, 1, segment, connections, time.Minute, 0)
+	require.Len(t, probes, 2)
+	prober.FinishProbe(probes[1], segment.Route, true, time.Minute+time.Millisecond)
+	require.False(t, prober.IsBypassed(1), "the follower has merely answered before the leader")
+}
+
+func TestAttemptLeavesItsForwarderWhenTheBypassEnds(t *testing.T) {
+	cluster := startProbedCluster(map[identity.NodeID]time.Duration{1: 400 * time.Millisecond})
+	require.True(t, cluster.world.RunUntil(func() bool { return cluster.IsBypassed(1) }, 2*time.Second))
+	isWithdrawn := false
+	cluster.Watch(&Attempt{
+		Node: 2, Route: cluster.routes[0], FindSegment: func() Segment { return Segment{Route: cluster.routes[0]} },
+		Withdraw: func(*pb.Error) { isWithdrawn = true },
+	})
+	cluster.world.RunFor(time.Second)
+	require.False(t, isWithdrawn)
+	for range probedShardCount * attemptsPerShard {
+		cluster.EndRequest(1, true)
+	}
+	cluster.suspects[1].isBypassed = false
+	clear(cluster.latencies)
+	cluster.world.RunFor(time.Second)
+	require.True(t, isWithdrawn)
+}

@@ -56,6 +56,7 @@ type Attempt struct {
 	// Withdraw gets the failure of the attempt if it ends before Finish.
 	Withdraw  func(*pb.Error)
 	startTime time.Duration
+	isBypass  bool
 }
 
 // Finish ends the attempt, and reports whether it was still awaited.
@@ -116,6 +117,7 @@ func (router *Router) EndRequest(node identity.NodeID, isAnswered bool) {
 func (router *Router) Watch(attempt *Attempt) {
 	attempt.startTime = router.options.Loop.GetMonotonicTime()
 	if leader := identity.NodeID(attempt.Route.GetLeaderNodeId()); leader != attempt.Node && !router.IsReachable(leader) {
+		attempt.isBypass = true
 		router.reportStall(leader, attempt.FindSegment(), attempt.startTime)
 	}
 	if router.attempts = append(router.attempts, attempt); len(router.attempts) == 1 {
@@ -133,7 +135,8 @@ func (router *Router) sweepAttempts() {
 		if withdraw == nil {
 			continue
 		}
-		if segment := attempt.FindSegment(); HasBetterPath(attempt.Node, attempt.Route, segment.Route, attempt.TransferTime, router) {
+		segment, path := attempt.FindSegment(), Path{attempt.Node, attempt.Route, attempt.isBypass}
+		if HasBetterPath(path, segment.Route, attempt.TransferTime, router) {
 			attempt.Finish()
 			withdraw(NewTransportError(attempt.Node, ErrBetterPath, true))
 		} else {
