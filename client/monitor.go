@@ -27,6 +27,9 @@ const (
 	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
 	// It exceeds the time for which a node retries a forwarded request.
 	silenceTimeout = 15 * time.Second
+	// leaderSilenceTimeout replaces it for a node that has just won an election, and so has returned from a partition.
+	// TCP's next retransmission would take about as long again as the silence.
+	leaderSilenceTimeout = time.Second
 	// Of the calls that failed under one route, retriesPerSweep are retried per routing.SweepInterval, and
 	// retriesPerRecovery more for each that succeeds. The backlog of an outage thus waits in the
 	// client, and leaves the nodes time for their elections.
@@ -229,7 +232,7 @@ func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCa
 	monitor.sweptVersion = version
 	for _, connection := range monitor.client.listConnections() {
 		silence, checkCount := connection.getSilence(now), 0
-		if silence > silenceTimeout {
+		if connection.hasNewLeadership.Swap(false) && silence > leaderSilenceTimeout || silence > silenceTimeout {
 			connection.reset(fmt.Errorf("silent for %v", silence.Round(time.Second)))
 		}
 		var extraTimeout time.Duration

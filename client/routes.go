@@ -189,14 +189,19 @@ func (client *Client) updateRoutes(source *binding, routes []*pb.Route) {
 
 // mergeRoutes updates the cache. The caller holds routeMutex for writing.
 func (client *Client) mergeRoutes(routes []*pb.Route) {
-	if !client.routes.UpdateAll(routes) {
-		return
-	}
-	client.routeVersion.Add(1)
-	notifyChannel(client.monitor.wake)
-	for _, route := range routes { // A restarted node leads again sooner than a backoff ends.
-		if leader := client.connections[identity.NodeID(route.LeaderNodeId)]; leader != nil && !leader.isUp() {
+	for _, route := range routes {
+		previous := client.routes.Find(route.GetShard().GetStart())
+		if !client.routes.Update(route) {
+			continue
+		}
+		client.routeVersion.Add(1)
+		notifyChannel(client.monitor.wake)
+		switch leader := client.connections[identity.NodeID(route.LeaderNodeId)]; {
+		case leader == nil:
+		case !leader.isUp(): // A restarted node leads again sooner than a backoff ends.
 			notifyChannel(leader.reconnect)
+		case route.Term > previous.GetTerm():
+			leader.hasNewLeadership.Store(true)
 		}
 	}
 }

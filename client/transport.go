@@ -14,6 +14,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/framed"
 	"github.com/wilvane/tidemark/internal/recipient"
+	"github.com/wilvane/tidemark/internal/tcpdial"
 )
 
 // streamTransport carries a connection's batches, until the context of openTransport ends.
@@ -46,7 +47,7 @@ func (connection *connection) openTransport(ctx context.Context) (streamTranspor
 		stream, err := pb.NewKeyValueClient(channel).Stream(ctx, grpc.ForceCodecV2(streamCodec{}))
 		return grpcTransport{stream}, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcpdial.Dial(ctx, new(net.Dialer), address)
 	if err != nil {
 		return nil, err
 	}

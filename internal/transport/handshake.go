@@ -131,7 +131,7 @@ func (network *TCP) exchangeHellos(result *handshake) error {
 	}
 	peer := &result.peer
 	if err := binary.Read(result.stream, binary.LittleEndian, peer); err != nil {
-		return fmt.Errorf("read hello (both nodes must use TLS, or neither): %w", err)
+		return fmt.Errorf("read hello: %w (the peer may be starting or stopping; otherwise both nodes must use TLS, or neither)", err)
 	}
 	result.protocolVersion, err = versions.NegotiateVersion(VersionRange{uint32(peer.MinVersion), uint32(peer.MaxVersion)})
 	switch {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/wilvane/tidemark/internal/tcpdial"
 )
 
 const (
@@ -32,9 +34,9 @@ func (resolver *resolver) dialAddress(ctx context.Context, address string) (net.
 		return nil, err
 	}
 	ipAddresses, err := resolver.resolveHost(ctx, host)
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer := &net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	for _, ipAddress := range ipAddresses {
-		connection, dialErr := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+		connection, dialErr := tcpdial.Dial(ctx, dialer, net.JoinHostPort(ipAddress, port))
 		if dialErr == nil {
 			return connection, nil
 		}
