@@ -40,6 +40,8 @@ type call struct {
 	moveCount int32
 	// isDirect is the flag of the current attempt.
 	isDirect bool
+	// hasMetOutage is set once the call has found no leader to go to. It then counts in Client.outageCalls.
+	hasMetOutage bool
 	// isNamed is set for a named purge, and mayHoldName once its name may be claimed. hasClaim is set for the steps after the claim.
 	isNamed, mayHoldName, hasClaim bool
 	id                             writeID
@@ -157,6 +159,9 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
 		client.connections[leader].bypassedSegment.Store(new(segment))
 	}
+	if call.retry.GetPath(node).IsBypass {
+		call.recordOutage()
+	}
 	if call.preferred.isUp() && call.retry.GetLastFailure() == nil {
 		return call.preferred, false
 	}
@@ -225,6 +230,9 @@ func (call *call) handleFailure(failure *pb.Error) {
 		return
 	}
 	isRetryable, needsNewID := call.retry.HandleFailure(failure)
+	if routing.IsRouteFailure(failure) {
+		call.recordOutage()
+	}
 	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
@@ -287,6 +295,9 @@ func (call *call) fail(cause error) {
 
 func (call *call) finish(response *pb.Response, err error) {
 	call.releaseID()
+	if call.hasMetOutage {
+		call.client.outageCalls.Add(-1)
+	}
 	call.client.releasePending(len(call.payload))
 	call.done(response, err)
 }

@@ -75,6 +75,8 @@ type Client struct {
 	monitor    *monitor
 
 	pendingCalls, pendingBytes atomic.Int64
+	// outageCalls counts the pending calls with hasMetOutage.
+	outageCalls atomic.Int64
 	// The backlog behind rate limits has its own detector, so that it fails no call for another span.
 	overload, rateLimitOverload overloadDetector
 	cutoffs                     cutoffBatcher

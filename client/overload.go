@@ -41,12 +41,13 @@ func (detector *overloadDetector) isOverloaded(now time.Duration) bool {
 	return int64(now) < detector.overloadEndTime.Load()
 }
 
-// recordBacklog reports whether the backlog is an overload.
-func (detector *overloadDetector) recordBacklog(now time.Duration, pendingCount int64) bool {
+// recordBacklog reports whether the backlog is an overload. outageCount of the pendingCount calls have met an outage.
+// While they are the majority, the growth is that of the outage, although the first nodes that return have a backlog.
+func (detector *overloadDetector) recordBacklog(now time.Duration, pendingCount, outageCount int64) bool {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	switch {
-	case !detector.hasBacklog(now):
+	case !detector.hasBacklog(now), 2*outageCount > pendingCount && detector.stepCount < growthStepCount:
 		detector.stepCount, detector.stepTime, detector.peakCount = 0, now, pendingCount
 	case now-detector.stepTime >= growthInterval && pendingCount > detector.peakCount+detector.peakCount/growthDivisor:
 		detector.stepCount, detector.stepTime, detector.peakCount = detector.stepCount+1, now, pendingCount
@@ -70,13 +71,20 @@ func (detector *overloadDetector) recordPendingLimit(now time.Duration) {
 	}
 }
 
+func (call *call) recordOutage() {
+	if !call.hasMetOutage {
+		call.hasMetOutage = true
+		call.client.outageCalls.Add(1)
+	}
+}
+
 // mustShed records that call has met a backlog, and reports whether it fails for that. One that may have had an effect continues.
 func (call *call) mustShed(now time.Duration) bool {
 	detector := &call.client.overload
 	if call.retry.GetLastFailure().GetIsRateLimited() {
 		detector = &call.client.rateLimitOverload
 	}
-	if !detector.recordBacklog(now, call.client.pendingCalls.Load()) || call.hasClaim || call.mayHoldName {
+	if !detector.recordBacklog(now, call.client.pendingCalls.Load(), call.client.outageCalls.Load()) || call.hasClaim || call.mayHoldName {
 		return false
 	}
 	return call.retry.GetLastFailure() == nil || call.retry.GetFinalError(true).Code == pb.ErrorCode_ERROR_CODE_OVERLOADED

@@ -19,12 +19,26 @@ func TestOnlyAGrowingBacklogIsAnOverload(t *testing.T) {
 	} {
 		var detector overloadDetector
 		now := time.Second
-		for now < time.Minute && !detector.recordBacklog(now, getPendingCount(now.Milliseconds())) {
+		for now < time.Minute && !detector.recordBacklog(now, getPendingCount(now.Milliseconds()), 0) {
 			now += time.Millisecond
 		}
 		require.Equal(t, name == "growing", now < 5*time.Second, name)
 		require.Equal(t, name == "growing", detector.isOverloaded(now), name)
-		require.False(t, detector.recordBacklog(now+backlogLifetime, 1<<20), name)
+		require.False(t, detector.recordBacklog(now+backlogLifetime, 1<<20, 0), name)
+	}
+}
+
+func TestBacklogOfAnOutageIsNoOverload(t *testing.T) {
+	var detector overloadDetector
+	now, pendingCount := time.Second, int64(5000)
+	for ; now < 10*time.Second; now, pendingCount = now+time.Millisecond, pendingCount+3 {
+		require.False(t, detector.recordBacklog(now, pendingCount, pendingCount*9/10))
+	}
+	for ; pendingCount > 5000; now, pendingCount = now+time.Millisecond, pendingCount-3 {
+		require.False(t, detector.recordBacklog(now, pendingCount, 0))
+	}
+	for startTime := now; !detector.recordBacklog(now, pendingCount, 0); now, pendingCount = now+time.Millisecond, pendingCount+30 {
+		require.Less(t, now-startTime, 5*time.Second)
 	}
 }
 

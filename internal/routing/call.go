@@ -98,6 +98,7 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 		}) {
 			return 0, false // The voters are slow, and forwarding would only add to their load.
 		}
+		call.isBypass = true
 		return connections.FindResponsiveNode(), false
 	}
 	needsCoordinator := call.Operation == OperationGetTimestamp || call.Operation == OperationMultiGet || call.Operation == OperationGetUsage
