@@ -30,6 +30,7 @@ type ErasureSchedule struct {
 
 	policy                atomic.Pointer[shardpb.GCPolicy]
 	reportedErasedThrough hlc.Timestamp
+	early                 EarlyTargets
 }
 
 // SetPolicy sets the node's copy of the cluster's policy, which is immutable.
@@ -80,5 +81,5 @@ func (schedule *ErasureSchedule) getShardTarget(id identity.ShardID, gcThreshold
 	lag := time.Duration(physicalTime - schedule.getScheduledTarget(physicalTime))
 	period := hlc.Timestamp(max(lag-schedule.GetHistory()-schedule.GetGCInterval()-schedule.GetSlack()/2, 1))
 	phase := period / phaseCount * hlc.Timestamp((uint64(id)*37+uint64(schedule.NodeID)*13)%phaseCount)
-	return max(gcThreshold-min((gcThreshold+phase)%period, gcThreshold), schedule.GetTarget(physicalTime))
+	return max(gcThreshold-min((gcThreshold+phase)%period, gcThreshold), schedule.GetTarget(physicalTime), schedule.early.Shards[id])
 }

@@ -47,6 +47,7 @@ func (scheduler *Scheduler) TruncateLog() {
 	physicalTime, lowestTimestamp := scheduler.Clock.GetPhysicalTime(), scheduler.log.GetLowestTimestamp()
 	target := scheduler.Erasure.GetTarget(physicalTime)
 	isOld := lowestTimestamp < max(target, scheduler.Erasure.getScheduledTarget(physicalTime).Add(scheduler.Erasure.GetSlack())) ||
+		lowestTimestamp < scheduler.Erasure.early.Log ||
 		(scheduler.Replicas.GetShardCount() == 0 && lowestTimestamp != hlc.MaxTimestamp) || scheduler.mustReleaseLog(physicalTime)
 	// A segment that is released early can be overwritten before it is due, and so be recycled.
 	isAging := scheduler.log.GetRecyclableTimestamp() < scheduler.Erasure.getScheduledTarget(physicalTime).Add(3*scheduler.Erasure.GetSlack())

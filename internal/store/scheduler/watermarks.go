@@ -23,7 +23,7 @@ func NewWatermarkSampler(scheduler *Scheduler, sources ...func(*watermark.Builde
 func (sampler *WatermarkSampler) GetWatermarks() watermark.Map {
 	builder := watermark.NewBuilder(sampler.scheduler.Erasure.GetTarget(sampler.scheduler.Clock.GetPhysicalTime()))
 	sampler.scheduler.engine.AddWatermarks(builder)
-	builder.AddAllKeys(min(sampler.scheduler.log.GetLowestTimestamp(), sampler.scheduler.log.GetSetAsideTimestamp()))
+	builder.AddAllKeys(sampler.scheduler.GetLogWatermark())
 	for _, addWatermarks := range sampler.sources {
 		addWatermarks(builder)
 	}

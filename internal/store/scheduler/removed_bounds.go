@@ -1,0 +1,31 @@
+package scheduler
+
+import (
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// EarlyTargets are watermarks that some files should reach ahead of the schedule, because they may have a purged shard bound.
+type EarlyTargets struct {
+	Log hlc.Timestamp
+	// Each of Shards is at most the shard's GC threshold.
+	Shards map[identity.ShardID]hlc.Timestamp
+}
+
+// SetEarlyTargets replaces the previous targets.
+func (schedule *ErasureSchedule) SetEarlyTargets(targets EarlyTargets) { schedule.early = targets }
+
+// GetPolicy returns the node's copy of the cluster's policy, or nil.
+func (schedule *ErasureSchedule) GetPolicy() *shardpb.GCPolicy { return schedule.policy.Load() }
+
+// GetLogWatermark returns the watermark of the log's files.
+func (scheduler *Scheduler) GetLogWatermark() hlc.Timestamp {
+	return min(scheduler.log.GetLowestTimestamp(), scheduler.log.GetSetAsideTimestamp())
+}
+
+// RemoveSupersededData runs lsm.Engine.RemoveSupersededData on a worker.
+func (scheduler *Scheduler) RemoveSupersededData(done func(error)) {
+	env.RunTask(scheduler.Executor, scheduler.Loop, env.TaskFlush, scheduler.engine.RemoveSupersededData, done)
+}
