@@ -45,5 +45,6 @@ func buildCommand(t *testing.T, sourceDirectory, packagePath string) string {
 func buildPreviousCommand(t *testing.T, packagePath string) string {
 	sourceDirectory := t.TempDir()
 	runCommand(t, "", "tar", "-xzf", baselineArchive, "-C", sourceDirectory)
+	runCommand(t, "", "cp", "replay/fields.go", filepath.Join(sourceDirectory, replayPackage))
 	return buildCommand(t, sourceDirectory, packagePath)
 }

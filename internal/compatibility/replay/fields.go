@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
@@ -18,9 +19,11 @@ import (
 )
 
 // storedMessages are those in logs, checkpoints, system rows and state files.
+// The baseline is built with this file too, so a message is added once the baseline has it.
 var storedMessages = []proto.Message{
 	&shardpb.Command{}, &shardpb.Metadata{}, &manifestpb.Edit{}, &directorypb.CacheFile{}, &directorypb.Founding{}, &directorypb.Seed{},
-	&purgepb.Claim{}, &recoverypb.NodeState{}, &storepb.DataLoss{}, &storepb.SkippedSplits{},
+	&purgepb.Claim{}, &recoverypb.NodeState{}, &storepb.DataLoss{}, &storepb.SkippedSplits{}, &shardpb.Receipt{},
+	&directorypb.Watermarks{}, &pb.PurgeSettings{}, &pb.RateLimitList{}, &pb.RoleList{},
 }
 
 // printStoredFields prints a line for each field and enum value: its path of numbers, which no rename changes, and its name.
