@@ -13,6 +13,9 @@ import (
 const (
 	minSearchBackoff, maxSearchBackoff = 5 * time.Millisecond, routing.StallTimeout
 	searchBackoffDivisor               = 16
+	// searchSpacing, times the number of searches, is a further lower bound. After a power loss of all nodes, the retries
+	// for thousands of shards would otherwise saturate the nodes that have their elections to hold.
+	searchSpacing = 300 * time.Microsecond
 )
 
 // leaderSearch lets one call at a time retry on a shard without a leader. The route that it finds releases the others.
@@ -55,6 +58,7 @@ func (searches leaderSearches) recordFailures(failedCalls []*call, now time.Dura
 		search := searches[failed.retry.GetRoute().GetShard().GetId()]
 		if search != nil && (search.sentCall == failed || search.hasLeader && isLeaderless(failed)) {
 			backoff := min(minSearchBackoff+(now-search.startTime)/searchBackoffDivisor, maxSearchBackoff)
+			backoff = max(backoff, time.Duration(len(searches))*searchSpacing)
 			search.sentCall, search.hasLeader, search.nextTime = nil, false, now+routing.AddJitter(backoff, rand.Float64())
 		}
 	}
