@@ -49,6 +49,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A returning node stalled the cluster](catch-up-bursts.md)
 - [One election schedule](elections.md)
 - [The wait after a leader fails](failover-time.md)
+- [Why a killed node is silent for 60 ms](crash-detection.md)
 - [One failure detector per pair of nodes](failure-detector.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Leadership by capacity and latency](leader-share.md)

@@ -338,22 +338,13 @@ func (node *Node) endProcess(ctx context.Context, signals ...syscall.Signal) err
 		}
 	}
 	for {
-		hasEnded, err := node.hasProcessEnded()
-		if err != nil || hasEnded {
+		if processID, err := node.GetProcessID(); err != nil || processID == 0 {
 			return err
 		}
 		if err := sleep(ctx, pollInterval/5); err != nil {
 			return err
 		}
 	}
-}
-
-func (node *Node) hasProcessEnded() (bool, error) {
-	processID, err := node.GetProcessID()
-	if err != nil || processID != 0 {
-		return false, err
-	}
-	return dirlock.IsReleased(node.DataDirectory)
 }
 
 // Kill ends every node with SIGKILL, at nearly the same time, and waits for them.

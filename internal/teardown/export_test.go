@@ -1,3 +1,0 @@
-package teardown
-
-func (holder *Holder) GetProcessID() int { return holder.processID }
