@@ -156,6 +156,15 @@ func (call *shardCall) makeAttempt() {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}
+	windows := &call.job.coordinator.readWindows
+	var window *readWindow
+	if call.replicaNode == 0 { // A silent replica must not delay the reads that the leader serves.
+		window = windows.getWindow(request.Request, segment.Route)
+	}
+	if window != nil && !windows.hasRoom(window) {
+		call.waitForWindow(window)
+		return
+	}
 	timeout := call.retry.GetAttemptTimeout()
 	if call.job.timeout != 0 {
 		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), routing.MaxBackoff))
@@ -170,15 +179,24 @@ func (call *shardCall) makeAttempt() {
 	// The size of the response is unknown, and a repeated attempt adds to a slow transfer. Each attempt
 	// therefore tolerates as much more silence as the call has lasted.
 	transferTime := call.job.transferTime + call.job.getTime() - call.startTime
+	chargedBytes := windows.chargeRead(window)
 	attempt := &routing.Attempt{
-		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: transferTime, Withdraw: call.handleFailure,
+		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: transferTime,
+		Withdraw: func(failure *pb.Error) {
+			windows.finishRead(window, chargedBytes, nil, func() { call.handleFailure(failure) })
+		},
 	}
 	call.job.coordinator.router.Watch(attempt)
 	call.job.addRoute(request, segment.Route)
 	call.job.coordinator.sendRequest(node, request, timeout, func(response *coordinatorpb.ShardResponse) {
-		if attempt.Finish() && !call.job.isCancelled {
-			call.handleResponse(response)
+		if !attempt.Finish() {
+			return
 		}
+		windows.finishRead(window, chargedBytes, response, func() {
+			if !call.job.isCancelled {
+				call.handleResponse(response)
+			}
+		})
 	})
 }
 

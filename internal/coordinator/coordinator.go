@@ -77,6 +77,7 @@ type Coordinator struct {
 	router       *routing.Router
 	// multiGetBytes is the size of the rows that unfinished multi-gets hold.
 	multiGetBytes int
+	readWindows   readWindows
 	// backoffCount is the number of retries that wait.
 	backoffCount  int
 	voterPolls    voterPollState
@@ -103,6 +104,8 @@ func New(options Options) *Coordinator {
 		ledShards:     map[identity.ShardID]*ledShard{},
 		isUnavailable: map[identity.ShardID]bool{},
 	}
+	coordinator.readWindows = readWindows{limitBytes: max(int(8*options.Store.GetBudgets().ReadResultBytes), pb.MaxMultiGetBytes),
+		byShard: map[identity.ShardID]*readWindow{}}
 	coordinator.router = routing.NewRouter(routing.RouterOptions{
 		Loop: options.Loop, Random: options.Random, IsUp: options.Liveness.IsLive, SendProbe: coordinator.sendProbe,
 	})

@@ -41,21 +41,38 @@ func TestUnfinishedMultiGetsHoldAShareOfTheMemory(t *testing.T) {
 	require.Positive(t, cluster.countRefusals(leader, request, 12))
 }
 
-func TestForwardedGetsReserveMemoryForTheirRows(t *testing.T) {
+// measureForwardedBytes returns the size of the rows that a gateway requests at once for many gets, after it has read earlierKeys.
+func measureForwardedBytes(t *testing.T, earlierKeys ...string) int {
 	const getCount = 256 << 20 / pb.MaxValueBytes // Their rows take all of the node's memory.
 	cluster := startCluster(t, 1)
 	cluster.putLargeValue("a")
 	leader, _ := cluster.findLeader("a")
 	gateway := cluster.getNextNode(leader)
+	for _, key := range earlierKeys {
+		cluster.requireSuccess(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
+	}
 	leader.process.Pause()
+	var waits []func() *pb.Response
 	for range getCount {
-		cluster.startRequest(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte("a")}})
+		waits = append(waits, cluster.startRequest(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte("a")}}))
 	}
 	cluster.waitUntil(func() bool {
 		stats := gateway.Coordinator.GetStats()
 		return stats.ActiveRequestCount+int(stats.RefusedCount) >= getCount
 	})
-	assert.Less(knownbug.ExpectFailure(t, "forwarded-read-memory"), gateway.Coordinator.GetStats().ActiveRequestCount, getCount)
+	sentCount := gateway.Coordinator.GetRouter().GetRequestCount(leader.id)
+	leader.process.Resume()
+	for _, wait := range waits {
+		require.Len(t, wait().Get.GetRow().GetValue(), pb.MaxValueBytes)
+	}
+	return sentCount * pb.MaxValueBytes
+}
+
+func TestForwardedGetsReserveMemoryForTheirRows(t *testing.T) {
+	const maxBytes = 256 << 20 / 8
+	assert.LessOrEqual(t, measureForwardedBytes(t), maxBytes)
+	assert.LessOrEqual(t, measureForwardedBytes(t, "absent", "a"), maxBytes)
+	assert.LessOrEqual(knownbug.ExpectFailure(t, "forwarded-read-memory"), measureForwardedBytes(t, "absent"), maxBytes)
 }
 
 func TestQueuedVersionScansAreBounded(t *testing.T) {
