@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
@@ -52,6 +53,7 @@ func (backend *Backend) CreateGRPCServer() {
 	backend.GRPCServer = guard.NewServer(guard.Options{
 		Budgets: backend.Budgets, Admit: backend.admitCall, Intercept: backend.interceptUnary, Loop: backend.Loop,
 		GetSegments: func(span keyspan.Span) []routing.Segment { return backend.Node.Routes.GetSegments(span) },
+		IsNodeLive:  func(node identity.NodeID) bool { return backend.Node.Liveness.IsLive(node) },
 		RecordRefusal: func(request proto.Message, failure *pb.Error) {
 			backend.Metrics.RecordRequest(metrics.GetUnaryOperation(request), failure, 0)
 		},

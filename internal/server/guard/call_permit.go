@@ -3,15 +3,19 @@ package guard
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/limiter"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
 // nodeCallFactor is the ratio of a method's running calls on a node to those of one user, within one permitScope.
+// It is also the ratio of one user's calls that build pages, over all available scopes, to those within one.
 const nodeCallFactor = 4
 
 // permitScope identifies the shards that a call may wait for. Only calls with equal scopes share permits, so those
@@ -19,6 +23,8 @@ const nodeCallFactor = 4
 type permitScope struct {
 	firstShardID, lastShardID uint64
 	needsDirectory            bool
+	// isAvailable is set if each data shard of the scope has a live quorum.
+	isAvailable bool
 }
 
 // findPermitScope returns the scope of request, which need not be valid.
@@ -45,7 +51,14 @@ func (server *Server) findPermitScope(ctx context.Context, guard Method, request
 	}
 	return CallOnLoop(ctx, server.options.Loop, func(done func(permitScope, *pb.Error)) {
 		segments := server.options.GetSegments(hull)
-		done(permitScope{segments[0].Route.GetShard().GetId(), segments[len(segments)-1].Route.GetShard().GetId(), scope.NeedsDirectory}, nil)
+		lacksQuorum := func(segment routing.Segment) bool {
+			isLive := func(id identity.ReplicaID) bool { return server.options.IsNodeLive(id.GetNode()) }
+			return len(segment.Route.GetShard().GetReplicas()) == 0 || !segment.Route.Shard.HasQuorum(isLive)
+		}
+		done(permitScope{
+			firstShardID: segments[0].Route.GetShard().GetId(), lastShardID: segments[len(segments)-1].Route.GetShard().GetId(),
+			needsDirectory: scope.NeedsDirectory, isAvailable: !slices.ContainsFunc(segments, lacksQuorum),
+		}, nil)
 	})
 }
 
@@ -54,6 +67,8 @@ type permitKey struct {
 	scope permitScope
 	// isShared is set, and user is empty, for the pool of all users.
 	isShared bool
+	// isForAllScopes is set, and scope is zero, for the pool that a user's available scopes share.
+	isForAllScopes bool
 }
 
 // permitPool exists while a call holds or awaits one of its permits.
@@ -77,7 +92,13 @@ func (permit *callPermit) acquire(ctx context.Context) error {
 	if err != nil || security.IsReserved(permit.key.user) { // Administration waits for no tenant.
 		return err
 	}
-	return permit.acquireFromPool(ctx, permitKey{callQueueKey{method: permit.key.method}, permit.scope, true}, nodeCallFactor*permit.maxUserCallCount)
+	capacity := nodeCallFactor * permit.maxUserCallCount
+	err = permit.acquireFromPool(ctx, permitKey{callQueueKey: callQueueKey{method: permit.key.method}, scope: permit.scope, isShared: true}, capacity)
+	// A call that may wait for a quorum must hold no permit that other scopes need.
+	if err != nil || permit.maxUserCallCount != PageCallCount || !permit.scope.isAvailable || permit.scope.needsDirectory {
+		return err
+	}
+	return permit.acquireFromPool(ctx, permitKey{callQueueKey: permit.key, isForAllScopes: true}, capacity)
 }
 
 func (permit *callPermit) acquireFromPool(ctx context.Context, key permitKey, capacity int) error {

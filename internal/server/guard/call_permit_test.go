@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -61,4 +62,50 @@ func TestCallsForAnUnavailableShardDelayNoOthers(t *testing.T) {
 			fixture.waitForCallCount(t, 0)
 		})
 	}
+}
+
+func TestUserWithManyShardsLeavesVersionScansForOthers(t *testing.T) {
+	const shardCount, unavailableCount = 18, 6
+	var runningCount atomic.Int64
+	fixture := startGuardFixture(t, false, func(ctx context.Context, _ any) (any, error) {
+		runningCount.Add(1)
+		defer runningCount.Add(-1)
+		<-ctx.Done()
+		return &pb.Span{}, nil
+	})
+	fixture.server.options.IsNodeLive = func(node identity.NodeID) bool { return node > unavailableCount }
+	var routes []*pb.Route
+	for index := range byte(shardCount) {
+		routes = append(routes, &pb.Route{Shard: &pb.ShardDescriptor{
+			Id: uint64(index) + 2, Start: []byte{index}, End: []byte{index + 1}, Generation: 1,
+			Replicas: []*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, identity.NodeID(index+1))), Role: pb.ReplicaRole_REPLICA_ROLE_VOTER}},
+		}})
+	}
+	fixture.routes.UpdateAll(routes)
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	for _, route := range routes {
+		request := &pb.ScanVersionsRequest{Span: pb.NewSpan(keyspan.FromKey(route.Shard.Start))}
+		for range PageCallCount {
+			calls.Go(func() {
+				_ = fixture.connection.Invoke(ctx, pb.Purges_ScanVersions_FullMethodName, request, new(EncodedMessage))
+			})
+		}
+	}
+	// Each call for an available shard holds or awaits a permit of the user's pool. The others take none.
+	permits := fixture.server.options.Budgets.calls
+	const expectedCount = (unavailableCount + nodeCallFactor) * PageCallCount
+	require.Eventually(t, func() bool {
+		permits.mutex.Lock()
+		defer permits.mutex.Unlock()
+		for key, pool := range permits.permits {
+			if key.isForAllScopes && pool.referenceCount == (shardCount-unavailableCount)*PageCallCount {
+				return runningCount.Load() >= expectedCount
+			}
+		}
+		return false
+	}, time.Minute, time.Millisecond)
+	require.EqualValues(t, expectedCount, runningCount.Load())
+	cancel()
+	calls.Wait()
 }
