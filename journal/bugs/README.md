@@ -22,7 +22,7 @@
 | [The copy that a moved sole node left behind serves after its cluster has grown](left-behind-copy-serves.md) | fixed |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](local-long-list.md) | fixed |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](overlap-read-latency.md) | fixed |
-| [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | partly fixed |
+| [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | fixed |
 | [Point deletes of a few large rows free no space](point-delete-reclamation.md) | fixed |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
 | [Several endpoints that are cut off from their peers use up a Python call's timeout](python-isolated-endpoints.md) | open |

@@ -1,6 +1,6 @@
 # A tenant with many shards makes other tenants' exports fail
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the last fixes. `128b67c` has it too, and worse.
 
@@ -15,7 +15,7 @@ on a node, which has room for 32.
 **Fix:** A user gets only as many of a node's version scans as remain free, so at most 16. `TestOneUserLeavesVersionScansForOthers` covers that.
 The load above was not repeated.
 
-**What is left:** The receiving node still runs, and retries, 4n calls of that user. A limit over all scopes, acquired last, would bound them.
-Calls for a shard without a leader would have to be exempt.
+**Second fix:** The receiving node still ran, and retried, 4n calls of that user. It now runs at most 16 of a user's calls of each method that builds pages.
+That permit is acquired last, and not by a call whose shards lack a live quorum.
 
-**Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server/guard` shows the missing bound, not the delays.
+**Test:** `TestUserWithManyShardsLeavesVersionScansForOthers` in `internal/server/guard` shows the bound, not the delays.
