@@ -37,8 +37,9 @@ func TestUnfinishedMultiGetsHoldAShareOfTheMemory(t *testing.T) {
 	// A page ends after one such row, so each call holds its first while it reads the second.
 	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("a"), []byte("b")}}}
 	leader, _ := cluster.findLeader("a")
-	require.Zero(t, cluster.countRefusals(leader, request, 3))
+	cluster.requireSuccess(leader, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("absent")}}}) // The read window opens.
 	require.Positive(t, cluster.countRefusals(leader, request, 12))
+	require.Zero(t, cluster.countRefusals(leader, request, 12), "after large results, the calls wait instead")
 }
 
 // measureForwardedBytes returns the size of the rows that a gateway requests at once for many gets, after it has read earlierKeys.
