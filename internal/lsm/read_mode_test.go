@@ -7,7 +7,6 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 func (shard *fixture) scanInMode(span keyspan.Span, mode ReadMode) ([]row, error) {
@@ -60,7 +59,7 @@ func TestNonBlockingScanIsCompleteOrFails(t *testing.T) {
 func TestCachedScanRefusesToIndexOrSkipManyVersions(t *testing.T) {
 	shard, keys := newFixture(t), makeNumberedKeys(10*maxIndexingLag+20_000)
 	for _, key := range keys {
-		shard.Delete([]byte(key), 10, tombstone.RequestID{})
+		shard.deleteWithoutProbe([]byte(key), 10)
 	}
 	_, err := shard.scanInMode(makeSpan("x", "y"), ReadCached)
 	require.ErrorIs(t, err, ErrWouldBlock)

@@ -19,7 +19,7 @@ func makeSkippedKey(row int) []byte { return fmt.Appendf(nil, "m%06d", row) }
 
 func (shard *fixture) addPointDeletes() {
 	for row := range skippedRowCount {
-		shard.Delete(makeSkippedKey(row), 2, tombstone.RequestID{})
+		shard.deleteWithoutProbe(makeSkippedKey(row), 2)
 	}
 }
 

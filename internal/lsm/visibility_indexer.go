@@ -71,6 +71,8 @@ type visibilityIndexer struct {
 	// excessWork is that of the scans since the last request.
 	excessWork     int
 	requestedSpans []keyspan.Span
+	// probeKeys are deleted keys from which the next task scans.
+	probeKeys [][]byte
 }
 
 // attachTree runs before tree is shared. It may read tables.
@@ -84,6 +86,7 @@ func (indexer *visibilityIndexer) attachTree(tree *Tree) {
 	if tombstoneCount >= indexer.getThreshold(eagerDivisor) {
 		indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
 	}
+	indexer.addTableProbes(tree.view)
 	indexer.startPassIfDue()
 }
 
@@ -159,13 +162,15 @@ func (indexer *visibilityIndexer) startPassIfDue() {
 	tree := indexer.tree
 	tree.mutex.Lock()
 	mayRun := tree.view != nil && indexer.credit > 0
-	isDue := mayRun && !indexer.isSubmitted && indexer.hasWorkLocked(tree.view)
+	isDue := mayRun && !indexer.isSubmitted && (len(indexer.probeKeys) > 0 || indexer.hasWorkLocked(tree.view))
 	indexer.isSubmitted = indexer.isSubmitted || isDue
 	indexer.hasBacklog.Store(mayRun && indexer.getBacklogLocked(tree.view) > 0)
 	tree.mutex.Unlock()
 	if isDue {
 		tree.engine.options.SubmitTask(func() {
-			indexer.runPass(maxPassWork)
+			if !indexer.runProbes() {
+				indexer.runPass(maxPassWork)
+			}
 			tree.mutex.Lock()
 			indexer.isSubmitted = false
 			tree.mutex.Unlock()

@@ -10,21 +10,24 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 const skippedDeleteCount = 100_000
 
-// applyDeletesBetweenTwoRows returns the keys of the rows.
+// applyDeletesBetweenTwoRows returns the keys of the rows. The deletes are those of a merge, which no background task indexes.
 func (test *cacheTest) applyDeletesBetweenTwoRows() [][]byte {
-	keys, write := [][]byte{makeChannelKey(0, 0), makeChannelKey(2, 0)}, &pb.WriteRequest{}
+	keys := [][]byte{makeChannelKey(0, 0), makeChannelKey(2, 0)}
 	for _, key := range keys {
 		test.log.addPut(key, []byte("value"))
 	}
-	for sequence := range skippedDeleteCount {
-		write.Mutations = append(write.Mutations, &pb.Mutation{Key: makeChannelKey(1, sequence), Delete: true})
-	}
-	test.log.addWrite(write)
 	test.applyLog(firstShardID, test.log.finishEntry(), true)
+	var copied lsm.CopyChunk
+	for sequence := range skippedDeleteCount {
+		entry := table.Entry{Key: makeChannelKey(1, sequence), Timestamp: test.log.highest, IsDelete: true}
+		copied.Records = entry.AppendRecord(copied.Records)
+	}
+	require.NoError(test.t, test.machines[firstShardID].tree.AddCopy(copied))
 	return keys
 }
 
