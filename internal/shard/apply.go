@@ -237,6 +237,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.advanceDeleteThreshold()
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
+	state.updateRemovedBounds(timestamp)
 }
 
 func (machine *Machine) releaseReceipts(through uint64) {

@@ -58,3 +58,28 @@ func (machine *Machine) markChildren(children []*State) {
 func (state *State) GetPurgedPrefix() keyspan.Span {
 	return state.Descriptor.GetKeySpan().Intersect(keyspan.Span{End: state.Boundary.GetPurgeEnd()})
 }
+
+// addRemovedBounds adds those of the source of a merge, and its start key if that is marked.
+func (state *State) addRemovedBounds(source *State) {
+	var added []*shardpb.RemovedBound
+	if commit := source.Boundary.GetPurgeTimestamp(); commit != 0 && version.RemovedBounds.IsEnabled(state.ClusterVersion) &&
+		!state.Descriptor.GetShardID().IsSystem() {
+		added = append(added, &shardpb.RemovedBound{PurgeTimestamp: commit, Timestamp: uint64(hlc.MaxTimestamp)})
+	}
+	state.RemovedBounds = shardpb.JoinRemovedBounds(state.RemovedBounds, source.RemovedBounds, added)
+}
+
+// updateRemovedBounds gives timestamp to the bound that State.Merge no longer has. It drops the bounds that are two erasure
+// deadlines behind the GC threshold.
+func (state *State) updateRemovedBounds(timestamp hlc.Timestamp) {
+	var kept []*shardpb.RemovedBound
+	for _, bound := range state.RemovedBounds {
+		if hlc.Timestamp(bound.Timestamp) == hlc.MaxTimestamp && state.Merge.GetPhase() != MergeFinished {
+			bound = &shardpb.RemovedBound{PurgeTimestamp: bound.PurgeTimestamp, Timestamp: uint64(timestamp)}
+		}
+		if hlc.Timestamp(bound.Timestamp) > state.GCThreshold.Add(-2*state.GCPolicy.GetErasureDeadline()) {
+			kept = append(kept, bound)
+		}
+	}
+	state.RemovedBounds = kept
+}

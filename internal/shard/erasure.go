@@ -11,6 +11,8 @@ import (
 const (
 	commandWriteField            = 1
 	commandPrepareField          = 2
+	commandSplitField            = 7
+	commandSetGCPolicyField      = 12
 	commandLoadField             = 30
 	commandMergeStepField        = 60
 	mergeStepWatermarkField      = 7
@@ -37,6 +39,7 @@ func GetEntryWatermark(entry raft.Entry, committedTimestamp hlc.Timestamp) hlc.T
 
 // valueSummary says which commands of an entry hold values.
 type valueSummary struct {
+	// hasWrite also stands for a command with a shard bound, which a purge may cover.
 	hasWrite bool
 	// lowestWatermark is the lowest pending timestamp of a Prepare or filter timestamp of a Load, or MaxTimestamp.
 	lowestWatermark hlc.Timestamp
@@ -48,13 +51,15 @@ func summarizeValues(commands []byte) valueSummary {
 		var encoding byte
 		var body []byte
 		encoding, body, commands, _ = cutCommand(commands)
-		if encoding == encodingPlainWrite || findField(body, commandWriteField) != nil {
+		if encoding == encodingPlainWrite || findField(body, commandWriteField) != nil ||
+			findField(body, commandSplitField) != nil || findField(body, commandSetGCPolicyField) != nil {
 			summary.hasWrite = true
 		} else if field := findField(body, commandPrepareField); field != nil {
 			summary.lowerWatermark(field, preparePendingTimestampField)
 		} else if field := findField(body, commandLoadField); field != nil {
 			summary.lowerWatermark(field, loadFilterTimestampField)
 		} else if field := findField(body, commandMergeStepField); field != nil {
+			summary.hasWrite = true
 			if step, _ := protowire.ConsumeBytes(field); findField(step, mergeStepWatermarkField) != nil {
 				summary.lowerWatermark(field, mergeStepWatermarkField)
 			}

@@ -215,6 +215,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
 		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
+		RemovedBounds: metadata.RemovedBounds,
 	}
 	return state.indexRecords()
 }
@@ -231,7 +232,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
-		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary,
+		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -138,6 +138,7 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 		next.Merge, next.Boundary = machine.state.Merge, copyWithoutPurge(next.Boundary)
 	default:
 		next.Merge = nil
+		next.updateRemovedBounds(timestamp)
 	}
 	if err == nil {
 		machine.state = next

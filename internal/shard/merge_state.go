@@ -72,6 +72,7 @@ func (state *State) addSourceState(source *State) {
 	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
+	state.addRemovedBounds(source)
 	if boundary := state.Boundary; boundary.GetPurgeTimestamp() != 0 && len(boundary.PurgeEnd) == 0 { // It covers the target's keys.
 		state.Boundary = proto.CloneOf(boundary)
 		state.Boundary.PurgeEnd = source.Descriptor.Start

@@ -289,6 +289,10 @@ func inheritField(target, source, merged string) fieldRule {
 
 // fieldRules has an entry for every field of Metadata. A nil one is checked by the named test.
 var fieldRules = map[protoreflect.Name]*fieldRule{
+	"removed_bounds": {
+		target: "{purge_timestamp: 2 timestamp: 3}", source: "{purge_timestamp: 1 timestamp: 4}", merged: "{purge_timestamp: 1 timestamp: 4}",
+		parent: "{purge_timestamp: 1 timestamp: 4}", child: "{purge_timestamp: 1 timestamp: 4}",
+	},
 	"format_version": nil, "shard": nil, "applied_index": nil, "applied_term": nil, "merge": nil, // TestMergePreservesEveryRead
 	"pending": nil, "prepared": nil, // TestUnresolvedWriteRefusesFreezeAndFinish
 	"exposure":                     nil, // TestExposureOfAMergedShard

@@ -64,6 +64,8 @@ type State struct {
 	Merge *shardpb.Merge
 	// Boundary may be nil.
 	Boundary *shardpb.Boundary
+	// RemovedBounds is a result of shardpb.JoinRemovedBounds. Children inherit it.
+	RemovedBounds []*shardpb.RemovedBound
 	SpanRules
 	// SealRemovals cover the recent removals of seals and retention policies, in the order of their starts.
 	// SealRemovalTimestamp is that of the last removal that they do not cover.

@@ -146,6 +146,7 @@ func (service *Service) listRoundMembers() (members roundMembers) {
 
 func (service *Service) advanceErasure() {
 	service.pollExposure()
+	service.advanceBoundErasure()
 	members := service.listRoundMembers()
 	result, isComplete := erasure.CloseRound(service.erasureRound, members.reports)
 	if !isComplete || service.erasureWriteCount > 0 {

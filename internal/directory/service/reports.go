@@ -27,6 +27,8 @@ type nodeState struct {
 	summary    *directorypb.NodeSummary
 	erasure    *directorypb.ErasureReport
 	watermarks *directorypb.Watermarks
+	// boundsErasedThrough is that of the last report.
+	boundsErasedThrough uint64
 	// firstRound is above every round that an earlier process of the node has learned.
 	firstRound uint64
 	// reportTime is, before the first report, when the service learned of the node.
@@ -120,6 +122,7 @@ func (service *Service) handleReport(report *directorypb.Report, respond func(*d
 			}
 		})
 	}
+	service.observeBoundErasure(report)
 	service.observeWatermarks(report, func(redirect *directorypb.ServiceResponse) {
 		if redirect != nil {
 			respond(redirect)

@@ -149,7 +149,8 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, restarted,
 			"every node has finished, but a restart of %s has delayed the confirmation; fix a node that keeps restarting", formatNodes(restarted))
 	} else if len(purge.Delays) == 0 {
-		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, nil, "every node has finished, and the directory is confirming that")
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, nil,
+			"every node has finished, and the directory is confirming that; a shard bound inside the purge must also be merged away and erased")
 	}
 }
 
