@@ -80,6 +80,11 @@ func (index *bufferIndex) findKey(current *node, key []byte) (int, keyHead) {
 // findEntry returns the position of the first record in current whose order relative to entry is at least minOrder.
 func (index *bufferIndex) findEntry(current *node, entry *table.Entry, minOrder int) (int, keyHead) {
 	position, head := index.findKey(current, entry.Key)
+	return index.skipVersions(current, position, head, entry, minOrder), head
+}
+
+// skipVersions completes findEntry from the results of findKey.
+func (index *bufferIndex) skipVersions(current *node, position int, head keyHead, entry *table.Entry, minOrder int) int {
 	for ; position < int(current.count) && current.heads[position] == head; position++ {
 		var other table.Entry
 		other.DecodeRecord(index.chunks.getRecord(current.records[position]))
@@ -87,7 +92,7 @@ func (index *bufferIndex) findEntry(current *node, entry *table.Entry, minOrder 
 			break
 		}
 	}
-	return position, head
+	return position
 }
 
 func (current *node) insertRecord(position int, head keyHead, reference recordReference) {
@@ -108,18 +113,15 @@ func (index *bufferIndex) addRecords(chunks chunkList, references []recordRefere
 		index.root = index.buildTree(chunks.appendSorted(nil, references))
 	} else {
 		for group := range slices.Chunk(references[index.recordCount:], prefetchDistance) {
-			index.prefetchPaths(group)
-			for _, reference := range group {
-				index.insertRecord(reference)
-			}
+			index.insertGroup(group)
 		}
 	}
 	index.recordCount = len(references)
 }
 
-// prefetchPaths walks toward the leaves of several records at once, so that the cache misses of
-// their insertion overlap.
-func (index *bufferIndex) prefetchPaths(group []recordReference) {
+// insertGroup descends to the leaves of up to prefetchDistance records at once, so that their cache misses overlap.
+// A record whose leaf is full descends again after the others, because a split invalidates their paths.
+func (index *bufferIndex) insertGroup(group []recordReference) {
 	index.prefetchKeys(group)
 	var path [prefetchDistance]*node
 	for member := range group {
@@ -127,12 +129,37 @@ func (index *bufferIndex) prefetchPaths(group []recordReference) {
 	}
 	for path[0].children != nil {
 		for member, reference := range group {
-			prefetch.LoadValue(path[member].children)
-			position, _ := index.findKey(path[member], index.chunks.getKey(reference))
-			path[member] = path[member].children[position]
+			current, record := path[member], index.chunks.getRecord(reference)
+			current.maxTimestamp = max(current.maxTimestamp, table.GetRecordTimestamp(record))
+			position, _ := index.findRecord(current, record)
+			path[member] = current.children[position]
 			prefetch.LoadValue(path[member])
 		}
 	}
+	for member, reference := range group {
+		if leaf, record := path[member], index.chunks.getRecord(reference); leaf.count < nodeCapacity {
+			leaf.maxTimestamp = max(leaf.maxTimestamp, table.GetRecordTimestamp(record))
+			position, head := index.findRecord(leaf, record)
+			leaf.insertRecord(position, head, reference)
+			path[member] = nil
+		}
+	}
+	for member, reference := range group {
+		if path[member] != nil {
+			index.insertRecord(reference)
+		}
+	}
+}
+
+// findRecord returns the position in current at which record belongs.
+func (index *bufferIndex) findRecord(current *node, record []byte) (int, keyHead) {
+	position, head := index.findKey(current, table.GetRecordKey(record))
+	if position < int(current.count) && current.heads[position] == head {
+		var entry table.Entry
+		entry.DecodeRecord(record)
+		position = index.skipVersions(current, position, head, &entry, 0)
+	}
+	return position, head
 }
 
 // insertRecord splits each full node on the way down, so that a parent always has room.
