@@ -10,6 +10,9 @@ import (
 	"github.com/wilvane/tidemark/internal/env/osenv"
 )
 
+// maxLoopFlushCount is the number of socket writes above which waking a read worker for them costs the loop less.
+const maxLoopFlushCount = 24
+
 // connectionQueue holds the connections whose responses nothing is sending yet. It is safe for concurrent use.
 type connectionQueue struct {
 	mutex       sync.Mutex
@@ -22,6 +25,8 @@ type connectionQueue struct {
 	hasReads  atomic.Bool
 	// taskCount counts the read tasks, each of which ends with a flush.
 	taskCount atomic.Int32
+	// executor is the flushingExecutor, or nil.
+	executor env.Executor
 }
 
 func (queue *connectionQueue) addConnection(connection *framedConnection) {
@@ -47,9 +52,21 @@ func (queue *connectionQueue) takeConnection() (connection *framedConnection, re
 // flushAfterCycle leaves the responses to a read task, or those of writes to the next reads, for up to maxDelay.
 func (queue *connectionQueue) flushAfterCycle(maxDelay time.Duration) {
 	hasUnsentReads := queue.hasReads.Load() && queue.taskCount.Load() == 0
-	if maxDelay == 0 || hasUnsentReads || time.Duration(queue.flushTime.Load())+maxDelay <= queue.getTime() {
+	switch {
+	case maxDelay == 0:
+		queue.flushConnections()
+	case !hasUnsentReads && time.Duration(queue.flushTime.Load())+maxDelay > queue.getTime():
+	case queue.executor != nil && queue.taskCount.Load() == 0 && queue.countConnections() > maxLoopFlushCount:
+		queue.executor.Submit(env.TaskRead, func() {})
+	default:
 		queue.flushConnections()
 	}
+}
+
+func (queue *connectionQueue) countConnections() int {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return len(queue.connections) - queue.firstIndex
 }
 
 // flushConnections leaves the connections that are added meanwhile to whoever adds them.

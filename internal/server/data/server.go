@@ -46,5 +46,6 @@ func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)
 
 // WrapExecutor makes read tasks send their responses, and keeps tasks from yielding to a backlog. Loop must be set.
 func (server *Server) WrapExecutor(executor env.Executor) env.Executor {
-	return flushingExecutor{backlogAwareExecutor{executor, &server.Budgets.Requests}, &server.unflushed, server.Loop}
+	server.unflushed.executor = flushingExecutor{backlogAwareExecutor{executor, &server.Budgets.Requests}, &server.unflushed, server.Loop}
+	return server.unflushed.executor
 }
