@@ -73,13 +73,21 @@ func (queue *sendQueue) copyBytes(data []byte) {
 }
 
 func (queue *sendQueue) pushParts(parts [][]byte, payloadBytes int) {
+	queue.byteCount += messageHeaderBytes + payloadBytes
+	if message := queue.extendLastChunk(messageHeaderBytes + payloadBytes); message != nil {
+		payload := message[messageHeaderBytes:messageHeaderBytes]
+		for _, part := range parts {
+			payload = append(payload, part...)
+		}
+		encodeMessageHeader(message, payloadBytes, crc32.Checksum(payload, checksumTable))
+		return
+	}
 	var checksum uint32
 	for _, part := range parts {
 		checksum = crc32.Update(checksum, checksumTable, part)
 	}
 	var header [messageHeaderBytes]byte
-	binary.LittleEndian.PutUint32(header[:], uint32(payloadBytes))
-	binary.LittleEndian.PutUint32(header[4:], checksum)
+	encodeMessageHeader(header[:], payloadBytes, checksum)
 	queue.copyBytes(header[:])
 	for _, part := range parts {
 		if len(part) > MaxCopiedBytes {
@@ -88,7 +96,25 @@ func (queue *sendQueue) pushParts(parts [][]byte, payloadBytes int) {
 			queue.copyBytes(part)
 		}
 	}
-	queue.byteCount += messageHeaderBytes + payloadBytes
+}
+
+// extendLastChunk returns the space for byteCount further bytes, or nil unless the queue ends with a chunk that has it.
+func (queue *sendQueue) extendLastChunk(byteCount int) []byte {
+	if len(queue.segments) == 0 {
+		return nil
+	}
+	last := &queue.segments[len(queue.segments)-1]
+	offset := len(last.data)
+	if last.chunk == nil || offset+byteCount > cap(last.data) {
+		return nil
+	}
+	last.data = last.data[:offset+byteCount]
+	return last.data[offset:]
+}
+
+func encodeMessageHeader(header []byte, payloadBytes int, checksum uint32) {
+	binary.LittleEndian.PutUint32(header, uint32(payloadBytes))
+	binary.LittleEndian.PutUint32(header[4:], checksum)
 }
 
 // moveBytes moves the first byteCount bytes of the queue to the end of buffer.

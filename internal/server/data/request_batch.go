@@ -16,6 +16,7 @@ const (
 	requestTagField, requestGetField, requestScanField, requestGetTimestampField = 1, 4, 5, 6
 	requestMultiGetField, requestGetUsageField                                   = 9, 10
 	tagWriteRequest                                                              = 3<<3 | byte(protowire.BytesType)
+	tagGetRequest                                                                = requestGetField<<3 | byte(protowire.BytesType)
 	tagScanRequest                                                               = requestScanField<<3 | byte(protowire.BytesType)
 )
 
@@ -31,6 +32,11 @@ type writeAllocation struct {
 	id        pb.RequestId
 	pointers  [2]*pb.Mutation
 	mutations [2]pb.Mutation
+}
+
+type getAllocation struct {
+	request pb.Request
+	get     pb.GetRequest
 }
 
 type scanAllocation struct {
@@ -95,6 +101,10 @@ func decodeRequest(message []byte) (*pb.Request, error) {
 		if err := parts.request.UnmarshalVTUnsafe(message); err != nil || parts.id.Sequence != 0 { // Otherwise the ID may be absent.
 			return &parts.request, err
 		}
+	case message[0] == tagGetRequest:
+		parts := new(getAllocation)
+		parts.request.Get = &parts.get
+		return &parts.request, parts.request.UnmarshalVTUnsafe(message)
 	case message[0] == tagScanRequest:
 		parts := new(scanAllocation)
 		parts.request.Scan, parts.scan.Span = &parts.scan, &parts.span
