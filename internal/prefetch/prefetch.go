@@ -17,3 +17,9 @@ func LoadValue[T any](pointer *T) {
 		loadRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) //nolint:gosec // The address is not dereferenced.
 	}
 }
+
+// LoadFields prefetches the fields of *pointer that precede endField, which is one of them. It has no observable effect.
+func LoadFields[T, Field any](pointer *T, endField *Field) {
+	start, end := unsafe.Pointer(pointer), unsafe.Pointer(endField) //nolint:gosec // The addresses are not dereferenced.
+	loadRange(start, uintptr(end)-uintptr(start))
+}

@@ -179,7 +179,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	follower.hasRecentLag = message.hasFlag(flagRecentLag)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
-		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()
+		follower.progressTime = leadership.replica.host.Loop.GetCycleTime()
 		if follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
 			leadership.replica.host.peers.RecordLatency(&follower.peer.Peer, follower.progressTime-follower.sampleTime)
 			follower.sampleIndex = 0

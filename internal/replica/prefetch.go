@@ -16,7 +16,7 @@ const prefetchGroupSize = 12
 // PrefetchReplicas loads what a Raft message, a proposal or a tick of each replica uses.
 func PrefetchReplicas(replicas []*Replica) {
 	for _, replica := range replicas {
-		prefetch.LoadValue(replica)
+		prefetch.LoadFields(replica, &replica.logger)
 	}
 	for _, replica := range replicas {
 		prefetch.LoadValue(replica.group)

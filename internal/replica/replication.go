@@ -70,7 +70,7 @@ func (leadership *leadership) chooseEagerFollowers() {
 	}
 	leadership.hasLazyFollowers = hasQuorum && leadership.isReady && !leadership.isUrgent &&
 		replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex && replica.raft.GetTransferTarget() == 0 &&
-		!leadership.hedge.IsActive(replica.host.Loop.GetMonotonicTime())
+		!leadership.hedge.IsActive(replica.host.Loop.GetCycleTime())
 }
 
 func (leadership *leadership) isEager(follower *follower) bool {
@@ -112,7 +112,7 @@ func (leadership *leadership) sendAppends() {
 func (leadership *leadership) releaseAppends(follower *follower, isLazy bool) {
 	replica := leadership.replica
 	if follower.batch.IsHeld() && follower.MatchIndex+1 == follower.NextIndex {
-		follower.progressTime = replica.host.Loop.GetMonotonicTime()
+		follower.progressTime = replica.host.Loop.GetCycleTime()
 	}
 	replica.requestTick()
 	follower.batch.Release()
@@ -123,7 +123,7 @@ func (leadership *leadership) releaseAppends(follower *follower, isLazy bool) {
 	replica.isLazy = false
 	sentIndex := follower.NextIndex - 1
 	if !follower.batch.IsLazy() && follower.sampleIndex == 0 && follower.State == raft.Replicating && sentIndex > follower.MatchIndex {
-		follower.sampleIndex, follower.sampleTime = sentIndex, replica.host.Loop.GetMonotonicTime()
+		follower.sampleIndex, follower.sampleTime = sentIndex, replica.host.Loop.GetCycleTime()
 	}
 }
 
@@ -189,7 +189,7 @@ func checkHedge(replica *Replica) {
 	if leadership == nil {
 		return
 	}
-	now, limit := replica.host.Loop.GetMonotonicTime(), replica.host.peers.GetLatencyLimit()
+	now, limit := replica.host.Loop.GetCycleTime(), replica.host.peers.GetLatencyLimit()
 	commitIndex, lastIndex := replica.raft.GetCommitIndex(), replica.raft.GetLastIndex()
 	switch {
 	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit,

@@ -158,6 +158,9 @@ func (process *Process) Post(callback func()) {
 	}
 }
 
+// GetCycleTime implements env.Loop.
+func (process *Process) GetCycleTime() time.Duration { return process.GetMonotonicTime() }
+
 // Defer implements env.Loop. Outside a cycle, it requests one.
 func (process *Process) Defer(phase env.Phase, callback func()) {
 	process.deferred.Push(phase, callback)

@@ -22,6 +22,9 @@ func (runner *Runner) Post(callback func()) {
 	runner.callbacks = append(runner.callbacks, callback)
 }
 
+// GetCycleTime implements env.Loop.
+func (runner *Runner) GetCycleTime() time.Duration { return runner.GetMonotonicTime() }
+
 // Defer implements env.Loop.
 func (runner *Runner) Defer(_ env.Phase, callback func()) { runner.Post(callback) }
 
