@@ -40,3 +40,17 @@ func (set *fileSet) markUnusedFile(number table.Number) bool {
 	file.wasObsolete = true
 	return true
 }
+
+// GetUnsharedTableBytes returns the size of the tree's tables that no other checkpoint has. It does no I/O.
+func (tree *Tree) GetUnsharedTableBytes() (totalBytes int64) {
+	view := tree.peekView()
+	if view == nil {
+		return 0
+	}
+	for _, live := range view.tables {
+		if tree.engine.manifest.GetReferenceCount(live.file.number) == 1 {
+			totalBytes += live.file.FileBytes
+		}
+	}
+	return totalBytes
+}

@@ -96,15 +96,36 @@ func TestPurgeFreesASmallerDiskThatFilledFirst(t *testing.T) {
 				cluster.deleteTenants(tenantCount, cluster.putTenantRows(2000), false)
 				cluster.world.RunFor(2 * time.Minute)
 				require.Empty(t, cluster.getPutRefusal())
-				var reporter assert.TestingT = t
-				if smallerBytes == capacityBytes*80/100 && tenantCount == 2 {
-					reporter = knownbug.ExpectFailure(t, "snapshot-needs-disk-space")
-				}
-				assert.False(reporter, smaller.store.Disk.IsFull())
+				assert.False(t, smaller.store.Disk.IsFull())
 				smaller.fileSystem.SetCapacity(2 * capacityBytes)
 				cluster.world.RunFor(time.Minute)
 				cluster.requireValueOnReplica(smaller, "last", cluster.put("last", "value"), "value")
 			})
 		}
 	}
+}
+
+func TestShardSurvivesAPowerLossAfterAFollowerHasDiscardedItsOutdatedTables(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.fillShard()
+	cluster.requestCheckpoints()
+	cluster.world.RunFor(time.Minute)
+	behind := cluster.listFollowers()[0]
+	behind.kill()
+	cluster.fillShard()
+	cluster.world.RunFor(time.Minute) // Only the newer version of each row remains.
+	cluster.fillDisk(behind, 3<<20)
+	filler, err := behind.fileSystem.Open("/data/filler")
+	require.NoError(t, err)
+	require.NoError(t, filler.Sync())
+	require.NoError(t, behind.fileSystem.SyncDirectory("/data"))
+	cluster.startNode(behind)
+	cluster.waitUntil("the removal of the tables", 10*time.Second, func() bool { return len(behind.listTables()) == 0 })
+	require.Zero(t, behind.store.stats.InstalledSnapshots)
+	for _, node := range cluster.nodes {
+		node.cutPower()
+	}
+	cluster.startNodes()
+	cluster.waitUntil("a verified replica", 10*time.Second, behind.isVerified)
+	require.Equal(t, "value", cluster.get("first"))
 }

@@ -12,7 +12,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -111,7 +110,7 @@ func TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce(t *testing.T) {
 	cluster.fillDisk(behind, 3<<20)
 	cluster.startNode(behind)
 	cluster.world.RunFor(3 * time.Second)
-	assert.Positive(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), behind.store.stats.InstalledSnapshots)
+	assert.Positive(t, behind.store.stats.InstalledSnapshots)
 	require.NoError(t, behind.fileSystem.Remove("/data/filler"))
 	cluster.waitUntil("the follower catches up", time.Minute, behind.isVerified)
 }

@@ -175,7 +175,14 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 		cause: cause, descriptor: descriptor, peers: descriptor.Replicas,
 		keptLog: &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState()},
 	}
-	store.stopReplica(local, func() { store.Repair.RecordShardLoss(local.id, local.finishBusyState) })
+	store.stopReplica(local, func() {
+		store.Repair.RecordShardLoss(local.id, func() {
+			local.finishBusyState()
+			if errors.Is(cause, errOutdatedTables) {
+				snapshotInstaller{store}.discardCorruptTables(local.id)
+			}
+		})
+	})
 }
 
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store/repair"
 	"github.com/wilvane/tidemark/internal/store/requestsample"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"time"
 )
 
 // shardState is what the node does with a localShard.
@@ -55,6 +56,8 @@ type corruptionState struct {
 	keptLog *repair.KeptLog
 	// mayDiscardTables is set once a leader's snapshot for the replica has found the disk full.
 	mayDiscardTables bool
+	// freedSpaceDeadline is zero unless cause is errOutdatedTables.
+	freedSpaceDeadline time.Duration
 }
 
 // isRunning accepts a nil shard.

@@ -22,6 +22,7 @@ type snapshotInstaller struct{ *Store }
 
 func (store snapshotInstaller) ReclaimSpace(incoming *snapshot.Incoming) {
 	store.discardCorruptTables(incoming.Spec.ShardID)
+	store.discardOutdatedTables(incoming)
 	store.Repair.RemoveKeptFilesForSnapshot()
 }
 
@@ -55,6 +56,8 @@ func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *store
 		return snapshot.MakeRefusal("the node has failed")
 	case store.isRemoved(incoming.Spec.ShardID, incoming.Spec.ReplicaID), store.IsReplaced(incoming.State.Descriptor):
 		return snapshot.MakeRefusal("the replica has been removed from its shard")
+	case (local == nil || local.isRunning()) && !incoming.Spec.ShardID.IsSystem() && store.isFreedSpaceReserved():
+		return snapshot.MakeRefusal("the disk's space is reserved for the snapshot of another shard")
 	case local == nil && !store.hasSpaceForReplica(incoming):
 		if incoming.IsFromLeader {
 			store.Repair.RemoveKeptFilesForSnapshot()

@@ -20,12 +20,17 @@ when the snapshot found the disk full. It then caught up on a disk that holds th
 a recovery election needs every voter: after a power loss the shard stayed unavailable with five undamaged disks. A check of the size first is not enough, because other shards
 and programs can take the freed space.
 
-**What is left:** The follower. It needs a replica that votes without its tables, which is a new state of the rejoin protocol. Nothing was tried for one that is slower than the load.
+**Second fix:** A snapshot now carries an estimate of its size. If it finds the disk full, but would fit without the follower's unshared tables, the follower discards those.
+The margin is half of the [space for compactions](../disk-allocator.md). Snapshots of other data shards wait meanwhile, for up to a minute between two transfers.
+The first version also removed the log, as for corruption, and the simulation found a lost vote in 2 of 3,000 seeds. A log that ends before the snapshot now stays.
 
-Since [puts continue without a full minority](../full-minority.md), plain writes reach this state if one disk is smaller and no spare node can take its replicas. With one shard on
-five simulated disks of 12 MiB, a purge of a quarter or half of the rows freed a disk that was up to 7% smaller, but none that was 12% or 20% smaller. At 20% its replica never applied the purge.
+**What is left:** Nothing was tried for a follower that is slower than the load. Another program, or growth of the shard, can still take the freed space; the replica then waits like a corrupt one.
 
-**Tests:** `TestReplicaMovesOffFullDisks` in `internal/store` failed without the fix, and the model test of `internal/lsm` now also installs unpublished checkpoints.
-`TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce` and `TestPurgeFreesASmallerDiskThatFilledFirst` are expected to fail. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the attempt.
+A shard that takes most of a disk cannot be compacted there. On real processes, a disk of 240 MiB caught up with a shard of 200 MB in one table, but a purge of half of its rows
+freed nothing within 30 s. Its four peers of 300 MiB were freed. From 60 GiB on, the reservation holds a shard of the default size.
 
-**Cost:** A transfer keeps those write buffers in memory until it ends, even if they are flushed meanwhile.
+**Tests:** `TestReplicaMovesOffFullDisks`, `TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce`, `TestPurgeFreesASmallerDiskThatFilledFirst` and
+`TestShardSurvivesAPowerLossAfterAFollowerHasDiscardedItsOutdatedTables` in `internal/store`. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the first attempt.
+What is left has no test.
+
+**Cost:** A transfer keeps those write buffers in memory until it ends, even if they are flushed meanwhile. A replica that has discarded its tables must rejoin.

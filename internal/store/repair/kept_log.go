@@ -49,6 +49,9 @@ func (kept *KeptLog) CheckSnapshot(incoming *snapshot.Incoming) *storepb.Snapsho
 // IsReplacedBy reports whether the log must go before snapshot is installed. The snapshot of a peer that does not lead may be
 // behind, so the log stays if it has the snapshot's last entry.
 func (kept *KeptLog) IsReplacedBy(incoming *snapshot.Incoming) bool {
+	if kept != nil && kept.Checkpoint != nil && kept.GetLastIndex() < incoming.State.AppliedIndex {
+		return false // As on any follower that is behind, the snapshot replaces the entries, and the vote stays.
+	}
 	return kept != nil && (incoming.IsFromLeader || kept.GetTerm(incoming.State.AppliedIndex) != incoming.State.AppliedTerm)
 }
 

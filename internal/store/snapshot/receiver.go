@@ -69,6 +69,8 @@ type Incoming struct {
 	// IsFromLeader is cleared by the Installer if a kept log shows that SenderTerm has ended.
 	IsFromLeader bool
 	SenderTerm   uint64
+	// EstimatedBytes is zero if the sender gave no size.
+	EstimatedBytes int64
 
 	transferID, nextSequence uint64
 	sender                   identity.NodeID
@@ -188,6 +190,7 @@ func (receiver *Receiver) beginSnapshot(from identity.NodeID, chunk *storepb.Sna
 		unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
 		Spec:                lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.GetStoredSpan()},
 		SenderTerm:          chunk.SenderTerm,
+		EstimatedBytes:      chunk.EstimatedBytes,
 	}
 	if reply := receiver.Installer.CheckSnapshot(incoming); reply != nil {
 		return nil, reply

@@ -159,11 +159,17 @@ func (sender *Sender) StartTransfers() {
 			transfer.isStarted, transfer.appliedIndex, transfer.reader = true, leader.GetCheckpointState().AppliedIndex, openSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: sender.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
-				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
+				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term, EstimatedBytes: estimateSnapshotBytes(leader),
 			}
 			sender.readSnapshotChunk(transfer)
 		}
 	}
+}
+
+// estimateSnapshotBytes includes the write buffers, which the next snapshot may have. The result is positive.
+func estimateSnapshotBytes(source *replica.Replica) int64 {
+	stats := source.GetMachine().GetTree().GetStats()
+	return max(stats.TableBytes-stats.GarbageBytes, 1) + stats.BufferBytes
 }
 
 // fillChunk runs in a task. The first chunk has no rows, so the receiver lowers its erasure watermark

@@ -46,9 +46,11 @@ type SnapshotChunk struct {
 	// In the first chunk: the sender leads the shard.
 	IsFromLeader bool `protobuf:"varint,11,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
 	// In the first chunk: the sender's term. Zero means unknown.
-	SenderTerm    uint64 `protobuf:"varint,12,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SenderTerm uint64 `protobuf:"varint,12,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
+	// In the first chunk: the estimated size of the live rows in the sender's tables and write buffers. Zero means unknown.
+	EstimatedBytes int64 `protobuf:"varint,20,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -161,6 +163,13 @@ func (x *SnapshotChunk) GetIsFromLeader() bool {
 func (x *SnapshotChunk) GetSenderTerm() uint64 {
 	if x != nil {
 		return x.SenderTerm
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetEstimatedBytes() int64 {
+	if x != nil {
+		return x.EstimatedBytes
 	}
 	return 0
 }
@@ -734,7 +743,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x93\x03\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xbc\x03\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -750,7 +759,8 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12$\n" +
 	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\x12\x1f\n" +
 	"\vsender_term\x18\f \x01(\x04R\n" +
-	"senderTerm\"\x98\x01\n" +
+	"senderTerm\x12'\n" +
+	"\x0festimated_bytes\x18\x14 \x01(\x03R\x0eestimatedBytes\"\x98\x01\n" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +

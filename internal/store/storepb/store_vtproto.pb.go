@@ -52,6 +52,13 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EstimatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SenderTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderTerm))
 		i--
@@ -755,6 +762,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.SenderTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SenderTerm))
 	}
+	if m.EstimatedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1252,6 +1262,25 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SenderTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedBytes", wireType)
+			}
+			m.EstimatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2851,6 +2880,25 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SenderTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedBytes", wireType)
+			}
+			m.EstimatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
