@@ -85,6 +85,7 @@ type Client struct {
 	binding atomic.Pointer[binding]
 	// mismatchedAddresses receives the addresses at which another cluster has refused a call.
 	mismatchedAddresses chan string
+	watchChannels       watchChannels
 
 	sequenceMutex sync.Mutex
 	sequencer     routing.Sequencer

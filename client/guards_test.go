@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"iter"
 	"math/big"
 	"net"
 	"os"
@@ -83,6 +84,7 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 		samples[reflect.TypeOf(sample)] = sample
 	}
 	samples[reflect.TypeFor[[]Span]()] = span
+	samples[reflect.TypeFor[int]()] = 1
 	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
 	samples[reflect.TypeFor[LoadOptions]()] = LoadOptions{AsOf: Timestamp(testTimestamp)}
 	arguments := []reflect.Value{reflect.ValueOf(client), reflect.ValueOf(ctx)}
@@ -103,6 +105,11 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	results := method.Func.Call(arguments)
 	if len(results) == 0 {
 		return <-callbackError
+	}
+	if events, isFeed := results[0].Interface().(iter.Seq2[Event, error]); isFeed {
+		for _, err := range events {
+			return err
+		}
 	}
 	if method.Name == "Scan" {
 		for _, err := range client.Scan(ctx, span, ScanOptions{}).All() {

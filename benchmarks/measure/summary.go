@@ -17,11 +17,15 @@ type result struct {
 
 func formatResult(options *options, result result) string {
 	report := result.report
-	return fmt.Sprintf("%s %s %s: %.0f rows/s/core, %.1f us/call, %.0f rows/s, %.0f calls/s, %.2f cores, "+
+	line := fmt.Sprintf("%s %s %s: %.0f rows/s/core, %.1f us/call, %.0f rows/s, %.0f calls/s, %.2f cores, "+
 		"write p50 %.2f p99 %.2f ms, read p50 %.2f p99 %.2f ms, %.1f rows/read, %d errors, %d violations in %d checked reads",
 		options.pointName, result.shapeName, options.servers[result.serverIndex], report.RowsPerCoreSecond, report.CPUMicrosecondsPerCall,
 		report.RowsPerSecond, report.CallsPerSecond, report.ServerCores, report.WriteP50Ms, report.WriteP99Ms,
 		report.ReadP50Ms, report.ReadP99Ms, report.RowsPerRead, report.ErrorCount, report.ViolationCount, report.Check.ReadCount)
+	if report.Feed != nil {
+		line += "; " + report.Feed.String()
+	}
+	return line
 }
 
 // getMedian sorts values.

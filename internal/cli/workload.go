@@ -83,6 +83,8 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	flags.BoolVar(&config.HasConditionalEdits, "conditional-edits", false, "give each edit a precondition")
 	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "the number of concurrent runs that divide the tenants")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "this run's index among them, from 0")
+	flags.IntVar(&config.FeedPartitionCount, "feed-partitions", 0, "consume the whole change feed in this many parts, over all generators")
+	flags.IntVar(&config.ChannelFeedCount, "channel-feeds", 0, "consume the change feeds of this many random channels, over all generators")
 	flags.BoolVar(&schedule.SkipsCPU, "skip-cpu", false, "do not read the servers' CPU time, which calls every node")
 	flags.Float64Var(&config.MaxCheckedRate, "max-checked-rate", config.MaxCheckedRate, "check fewer tenants above this many rows per second")
 	flags.IntVar(&config.MaxCheckedRowCount, "max-checked-rows", config.MaxCheckedRowCount, "check fewer tenants above this many rows in the model")
@@ -166,6 +168,9 @@ func printWorkloadReport(writer io.Writer, report *workload.Report) {
 			note = fmt.Sprintf(" (a benchmark of 50-row pages needs %d: raise --warm-up, or lower --tenants)", workload.MinWarmRowsPerRead)
 		}
 		fmt.Fprintf(writer, "Rows per read:\t%.1f%s\n", report.RowsPerRead, note)
+	}
+	if report.Feed != nil {
+		fmt.Fprintf(writer, "Feeds:\t%s\n", report.Feed)
 	}
 	if report.ErrorCount > 0 {
 		fmt.Fprintf(writer, "Errors:\t%d, of which %d have an unknown outcome and %d are cutoff timeouts; last: %s\n",

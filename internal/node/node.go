@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/feed"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -85,6 +86,7 @@ type Node struct {
 	Purges      *purge.Service
 	Access      *access.Gate
 	RateLimits  *ratelimit.Enforcer
+	Feeds       *feed.Service
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and SystemRoutes the system shards.
@@ -144,6 +146,11 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator.SetAuthorizer(node.Access)
 	node.RateLimits = ratelimit.New(ratelimit.Options{
 		Loop: config.Loop, Directory: node.Directory, Endpoint: node.Endpoint, Routes: node.Routes, Logger: config.Logger,
+	})
+	node.Feeds = feed.New(feed.Options{
+		ClusterID: config.Identity.ClusterID, MaxBufferedBytes: int(node.makeStoreOptions(config).Budgets.FeedBytes),
+		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
+		Coordinator: node.Coordinator, Directory: node.Directory, Access: node.Access, Routes: node.Routes, Random: config.Random,
 	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, RetentionPeriod: config.RetentionPeriod,

@@ -48,7 +48,7 @@ func TestEveryDefinedMethodIsRegistered(t *testing.T) {
 		return true
 	})
 	require.ElementsMatch(t, expected, slices.Collect(maps.Keys(registered)))
-	readOnlyName := regexp.MustCompile(`^/grpc\.|/(Get|MultiGet|List|Check|Scan|Verify|WaitFor)\w*$`)
+	readOnlyName := regexp.MustCompile(`^/grpc\.|/(Get|MultiGet|List|Check|Scan|Verify|Watch|WaitFor)\w*$`)
 	for name, method := range registered {
 		assert.Positive(t, method.MaxRequestBytes, name)
 		assert.Equal(t, readOnlyName.MatchString(name), method.IsRead, "idempotency_level of %s", name)
@@ -68,7 +68,7 @@ func TestMethodLevelsMatchTheManual(t *testing.T) {
 			expected = security.LevelMonitor
 		case method == pb.Formation_Probe_FullMethodName || method == pb.Formation_Join_FullMethodName:
 			expected = security.LevelNode
-		case service == "tidemark.v1.KeyValue", service == "tidemark.v1.Loads", service == "tidemark.v1.Retention",
+		case service == "tidemark.v1.KeyValue", service == "tidemark.v1.Feed", service == "tidemark.v1.Loads", service == "tidemark.v1.Retention",
 			service == "tidemark.v1.Purges" && method != pb.Purges_ChangeSettings_FullMethodName:
 			expected = security.LevelUser
 		}

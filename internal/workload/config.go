@@ -58,6 +58,9 @@ type Config struct {
 	TieShare float64
 	// HasConditionalEdits makes each edit require the timestamp of the message that it replaces.
 	HasConditionalEdits bool
+	// Run consumes the feed of all keys in FeedPartitionCount parts, and those of ChannelFeedCount random channels.
+	// The generators divide both counts.
+	FeedPartitionCount, ChannelFeedCount int
 
 	// SkipsCheck records no call, for a Database that has no commit timestamps to order concurrent calls by.
 	SkipsCheck bool
@@ -136,6 +139,8 @@ func (config Config) Validate() error {
 		checkRange("hot channel share", config.HotChannelShare, 0, 1),
 		checkRange("cross-shard share", config.CrossShardShare, 0, 1),
 		checkRange("rows per range delete", config.RowsPerRangeDelete, 0, math.MaxInt32),
+		checkRange("feed partition count", config.FeedPartitionCount, 0, maxFeedCount),
+		checkRange("channel feed count", config.ChannelFeedCount, 0, maxFeedCount),
 		checkRange("tie share", config.TieShare, 0, 1),
 		checkRange("maximum checked rate", config.MaxCheckedRate, 1, 1e9),
 		checkRange("maximum checked row count", config.MaxCheckedRowCount, 1, math.MaxInt32))

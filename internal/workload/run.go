@@ -41,6 +41,8 @@ type Report struct {
 	Check          Check `json:"check"`
 	// IsReadBackComplete is false if some rows of the checked tenants were not read after the run.
 	IsReadBackComplete bool `json:"read_back_complete"`
+	// Feed is nil for a run without feeds.
+	Feed *FeedReport `json:"feed,omitempty"`
 }
 
 type unmeasuredDatabase struct{ Database }
@@ -51,7 +53,7 @@ func (unmeasuredDatabase) GetCPUTime(context.Context) (time.Duration, error) { r
 // tenants. If that or the CPU measurement fails, it returns both a report and an error.
 func Run(ctx context.Context, database Database, config Config, schedule Schedule) (*Report, error) {
 	// An interrupted run is still completed and checked.
-	finishContext := context.WithoutCancel(ctx)
+	finishContext, watched := context.WithoutCancel(ctx), database
 	if schedule.SkipsCPU {
 		database = unmeasuredDatabase{database}
 	}
@@ -63,17 +65,23 @@ func Run(ctx context.Context, database Database, config Config, schedule Schedul
 	if _, err := database.GetCPUTime(ctx); err != nil {
 		return nil, fmt.Errorf("read the servers' CPU time: %w", err)
 	}
+	feeds, err := runner.startFeeds(finishContext, watched)
+	if err != nil {
+		return nil, err
+	}
 	if schedule.WarmUp > 0 {
 		runner.StartLoad()
 		runner.reportProgress(ctx, schedule, true, schedule.WarmUp)
 	}
 	window, startError := runner.StartCPUWindow(finishContext)
+	feeds.isMeasuring.Store(true)
 	if schedule.WarmUp == 0 {
 		runner.StartLoad()
 	}
 	runner.reportProgress(ctx, schedule, false, schedule.Duration)
 	runner.StopLoad()
 	measurement, stopError := window.StopWithCPU(finishContext)
+	feedReport, feedError := feeds.stopFeeds(measurement.Seconds)
 	if schedule.OnReadBack != nil {
 		schedule.OnReadBack()
 	}
@@ -82,9 +90,9 @@ func Run(ctx context.Context, database Database, config Config, schedule Schedul
 	isComplete := verifyError == nil && time.Now().Before(deadline)
 	check := runner.Close()
 	return &Report{
-		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate,
+		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate, Feed: feedReport,
 		Measurement: measurement, ViolationCount: check.ViolationCount, Check: check, IsReadBackComplete: isComplete,
-	}, errors.Join(startError, stopError, verifyError)
+	}, errors.Join(startError, stopError, verifyError, feedError)
 }
 
 func (runner *Runner) reportProgress(ctx context.Context, schedule Schedule, isWarmUp bool, duration time.Duration) {

@@ -27,6 +27,7 @@ func (server *Server) RegisterServices() {
 	pb.RegisterPurgesServer(newRegistrar(purgeMethods), purges)
 	pb.RegisterLoadsServer(newRegistrar(loadMethods), &loadService{server: server, purges: purges})
 	pb.RegisterRetentionServer(newRegistrar(retentionMethods), &retentionService{server: server, purges: purges})
+	pb.RegisterFeedServer(newRegistrar(feedMethods), &feedService{server: server})
 	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
 	pb.RegisterRateLimitsServer(newRegistrar(rateLimitMethods), &rateLimitService{server: server})
 	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{poller: healthPoller{getStatus: server.getServingStatus}})
