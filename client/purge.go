@@ -16,15 +16,18 @@ func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, 
 	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Id: purgeID})
 }
 
-// WaitForErasure returns the receipt once no file of any node holds a version that the purge covers.
+// WaitForErasure returns the receipt once no file of any node holds a version that the purge covers,
+// and the ledger of the backups has it.
 // That can take the whole erasure deadline, so only ctx limits the wait, which outlasts outages.
-// It fails with ErrPreconditionFailed if a recovery may have given the purge up, or if it was undone.
+// It fails with ErrPreconditionFailed if a recovery may have given the purge up, if it was undone, or if the ledger is fenced.
 func (client *Client) WaitForErasure(ctx context.Context, purgeID string) (*pb.Purge, error) {
 	ctx = client.BindContext(ctx)
 	for {
 		purge, err := client.GetPurge(ctx, purgeID)
 		switch {
-		case purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED, err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
+		case purge.GetLedgerState() == pb.LedgerState_LEDGER_STATE_FENCED:
+			return nil, newError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "purge %s %s", purgeID, pb.FencedLedgerMessage)
+		case purge.IsComplete(), err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
 			return purge, err
 		case purge.GetState() == pb.PurgeState_PURGE_STATE_GIVEN_UP:
 			return nil, newError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "a recovery may have given up purge %s; repeat it", purgeID)

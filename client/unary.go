@@ -96,7 +96,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	fence, sealSpans := pb.FindFenceField(request)
-	for timeout, mayHaveApplied := purgeAttemptTimeout, false; ; {
+	for timeout, mayHaveApplied := getFirstAttemptTimeout(request), false; ; {
 		if fence != nil && *fence == nil {
 			var err error
 			if *fence, err = callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: sealSpans}); err != nil {

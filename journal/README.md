@@ -33,6 +33,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Erasing by replacing blocks](table-revisions.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)
+- [Backups that honour purges](backups.md)
 - [Fences against delayed changes](fences.md)
 - [Required fences and claims](required-fences-and-claims.md)
 - [Receipts of point deletes](receipts-of-point-deletes.md)

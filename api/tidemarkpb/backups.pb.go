@@ -88,6 +88,473 @@ func (RestoreState) EnumDescriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{0}
 }
 
+type ChangeBackupsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// For ScheduleBackups. A zero field keeps its value, or takes its default.
+	Schedule      *BackupSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Fence         *Fence          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBackupsRequest) Reset() {
+	*x = ChangeBackupsRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBackupsRequest) ProtoMessage() {}
+
+func (x *ChangeBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ChangeBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ChangeBackupsRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ChangeBackupsRequest) GetSchedule() *BackupSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *ChangeBackupsRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type GetBackupStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBackupStatusRequest) Reset() {
+	*x = GetBackupStatusRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBackupStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBackupStatusRequest) ProtoMessage() {}
+
+func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{1}
+}
+
+type ListBackupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsRequest) Reset() {
+	*x = ListBackupsRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsRequest) ProtoMessage() {}
+
+func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListBackupsRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type VerifyBackupsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The next_page_token of the previous response.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBackupsRequest) Reset() {
+	*x = VerifyBackupsRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBackupsRequest) ProtoMessage() {}
+
+func (x *VerifyBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBackupsRequest.ProtoReflect.Descriptor instead.
+func (*VerifyBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VerifyBackupsRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *VerifyBackupsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type VerifyBackupsResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	VerifiedFileCount  uint64                 `protobuf:"varint,1,opt,name=verified_file_count,json=verifiedFileCount,proto3" json:"verified_file_count,omitempty"`
+	RemainingFileCount uint64                 `protobuf:"varint,2,opt,name=remaining_file_count,json=remainingFileCount,proto3" json:"remaining_file_count,omitempty"`
+	// Empty after the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBackupsResponse) Reset() {
+	*x = VerifyBackupsResponse{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBackupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBackupsResponse) ProtoMessage() {}
+
+func (x *VerifyBackupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBackupsResponse.ProtoReflect.Descriptor instead.
+func (*VerifyBackupsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VerifyBackupsResponse) GetVerifiedFileCount() uint64 {
+	if x != nil {
+		return x.VerifiedFileCount
+	}
+	return 0
+}
+
+func (x *VerifyBackupsResponse) GetRemainingFileCount() uint64 {
+	if x != nil {
+		return x.RemainingFileCount
+	}
+	return 0
+}
+
+func (x *VerifyBackupsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type RestoreClusterRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *RestoreSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Fence the repository's writer, and continue its ledger and schedule. It excludes source.span.
+	TakeOver bool `protobuf:"varint,2,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// Check the request and describe the restore, but change nothing.
+	IsDryRun      bool   `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	Fence         *Fence `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreClusterRequest) Reset() {
+	*x = RestoreClusterRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreClusterRequest) ProtoMessage() {}
+
+func (x *RestoreClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreClusterRequest.ProtoReflect.Descriptor instead.
+func (*RestoreClusterRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoreClusterRequest) GetSource() *RestoreSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RestoreClusterRequest) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
+func (x *RestoreClusterRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *RestoreClusterRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type RestoreSpanRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *RestoreSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// As in LoadRequest.
+	AllowLostDeletes bool `protobuf:"varint,2,opt,name=allow_lost_deletes,json=allowLostDeletes,proto3" json:"allow_lost_deletes,omitempty"`
+	IsDryRun         bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// The resume_key of the previous response, whose source this request must have.
+	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSpanRequest) Reset() {
+	*x = RestoreSpanRequest{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSpanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSpanRequest) ProtoMessage() {}
+
+func (x *RestoreSpanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSpanRequest.ProtoReflect.Descriptor instead.
+func (*RestoreSpanRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestoreSpanRequest) GetSource() *RestoreSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RestoreSpanRequest) GetAllowLostDeletes() bool {
+	if x != nil {
+		return x.AllowLostDeletes
+	}
+	return false
+}
+
+func (x *RestoreSpanRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *RestoreSpanRequest) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+type RestoreSpanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a state.
+	Restore *Restore `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The number of this call's rows with each LoadResult, by its value.
+	ResultCounts []uint64 `protobuf:"varint,2,rep,packed,name=result_counts,json=resultCounts,proto3" json:"result_counts,omitempty"`
+	// Empty once the whole span is restored.
+	ResumeKey []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// The key of the first row with LOAD_RESULT_SEALED.
+	SealedKey     []byte `protobuf:"bytes,4,opt,name=sealed_key,json=sealedKey,proto3" json:"sealed_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSpanResponse) Reset() {
+	*x = RestoreSpanResponse{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSpanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSpanResponse) ProtoMessage() {}
+
+func (x *RestoreSpanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSpanResponse.ProtoReflect.Descriptor instead.
+func (*RestoreSpanResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreSpanResponse) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *RestoreSpanResponse) GetResultCounts() []uint64 {
+	if x != nil {
+		return x.ResultCounts
+	}
+	return nil
+}
+
+func (x *RestoreSpanResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *RestoreSpanResponse) GetSealedKey() []byte {
+	if x != nil {
+		return x.SealedKey
+	}
+	return nil
+}
+
 type BackupSchedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The age at which a span gets a new base. Zero means that there are no scheduled bases and no change files.
@@ -100,7 +567,7 @@ type BackupSchedule struct {
 
 func (x *BackupSchedule) Reset() {
 	*x = BackupSchedule{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[0]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +579,7 @@ func (x *BackupSchedule) String() string {
 func (*BackupSchedule) ProtoMessage() {}
 
 func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[0]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +592,7 @@ func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
 func (*BackupSchedule) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{0}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupSchedule) GetEverySeconds() uint64 {
@@ -154,7 +621,7 @@ type RestorablePeriod struct {
 
 func (x *RestorablePeriod) Reset() {
 	*x = RestorablePeriod{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[1]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +633,7 @@ func (x *RestorablePeriod) String() string {
 func (*RestorablePeriod) ProtoMessage() {}
 
 func (x *RestorablePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[1]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +646,7 @@ func (x *RestorablePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorablePeriod.ProtoReflect.Descriptor instead.
 func (*RestorablePeriod) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{1}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestorablePeriod) GetWriterClusterId() uint64 {
@@ -203,7 +670,8 @@ func (x *RestorablePeriod) GetEndTimestamp() uint64 {
 	return 0
 }
 
-// StaleSpan is covered only through timestamp, or not at all if that is zero.
+// StaleSpan is covered only through timestamp, or not at all if that is zero. The last of 20 may stand for several,
+// with their lowest timestamp.
 type StaleSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -214,7 +682,7 @@ type StaleSpan struct {
 
 func (x *StaleSpan) Reset() {
 	*x = StaleSpan{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +694,7 @@ func (x *StaleSpan) String() string {
 func (*StaleSpan) ProtoMessage() {}
 
 func (x *StaleSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +707,7 @@ func (x *StaleSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleSpan.ProtoReflect.Descriptor instead.
 func (*StaleSpan) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{2}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StaleSpan) GetSpan() *Span {
@@ -266,7 +734,7 @@ type Repository struct {
 	Schedule        *BackupSchedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The newest 1,000, oldest first.
 	Periods []*RestorablePeriod `protobuf:"bytes,5,rep,name=periods,proto3" json:"periods,omitempty"`
-	// The first 20 spans whose coverage ends over 30 s before that of another.
+	// The spans whose coverage ends over 30 s before that of another.
 	StaleSpans []*StaleSpan `protobuf:"bytes,6,rep,name=stale_spans,json=staleSpans,proto3" json:"stale_spans,omitempty"`
 	// Totals of all bases. A held version counts as a row.
 	BaseRowCount    uint64 `protobuf:"varint,7,opt,name=base_row_count,json=baseRowCount,proto3" json:"base_row_count,omitempty"`
@@ -279,7 +747,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +759,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +772,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{3}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Repository) GetUrl() string {
@@ -401,7 +869,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +881,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +894,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{4}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupStatus) GetRepository() *Repository {
@@ -500,7 +968,7 @@ type RestoreSource struct {
 	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// If set, only these keys are restored.
 	Span *Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
-	// The IDs or names of purges that remove no row, and become undone.
+	// The IDs or names of purges, or the IDs of their retention policies. They remove no row, and become undone.
 	UndonePurges []string `protobuf:"bytes,4,rep,name=undone_purges,json=undonePurges,proto3" json:"undone_purges,omitempty"`
 	// A span that is not covered at timestamp is restored at the newest earlier time at which it is.
 	AllowStale    bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
@@ -510,7 +978,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +990,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +1003,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{5}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreSource) GetUrl() string {
@@ -575,7 +1043,7 @@ func (x *RestoreSource) GetAllowStale() bool {
 
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its timestamp is set, and its undone_purges are IDs.
+	// Its timestamp is set, and its undone_purges are no names.
 	Source   *RestoreSource `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	TakeOver bool           `protobuf:"varint,2,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	State    RestoreState   `protobuf:"varint,3,opt,name=state,proto3,enum=tidemark.v1.RestoreState" json:"state,omitempty"`
@@ -599,7 +1067,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +1079,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +1092,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Restore) GetSource() *RestoreSource {
@@ -708,7 +1176,42 @@ var File_api_tidemarkpb_backups_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"X\n" +
+	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x8b\x01\n" +
+	"\x14ChangeBackupsRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x127\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1b.tidemark.v1.BackupScheduleR\bschedule\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x18\n" +
+	"\x16GetBackupStatusRequest\"&\n" +
+	"\x12ListBackupsRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"G\n" +
+	"\x14VerifyBackupsRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xa1\x01\n" +
+	"\x15VerifyBackupsResponse\x12.\n" +
+	"\x13verified_file_count\x18\x01 \x01(\x04R\x11verifiedFileCount\x120\n" +
+	"\x14remaining_file_count\x18\x02 \x01(\x04R\x12remainingFileCount\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xb0\x01\n" +
+	"\x15RestoreClusterRequest\x122\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
+	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12(\n" +
+	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\xb3\x01\n" +
+	"\x12RestoreSpanRequest\x122\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12,\n" +
+	"\x12allow_lost_deletes\x18\x02 \x01(\bR\x10allowLostDeletes\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\xa8\x01\n" +
+	"\x13RestoreSpanResponse\x12.\n" +
+	"\arestore\x18\x01 \x01(\v2\x14.tidemark.v1.RestoreR\arestore\x12#\n" +
+	"\rresult_counts\x18\x02 \x03(\x04R\fresultCounts\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x03 \x01(\fR\tresumeKey\x12\x1d\n" +
+	"\n" +
+	"sealed_key\x18\x04 \x01(\fR\tsealedKey\"X\n" +
 	"\x0eBackupSchedule\x12#\n" +
 	"\revery_seconds\x18\x01 \x01(\x04R\feverySeconds\x12!\n" +
 	"\fkeep_seconds\x18\x02 \x01(\x04R\vkeepSeconds\"\x8c\x01\n" +
@@ -776,7 +1279,16 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x1aRESTORE_STATE_COPYING_ROWS\x10\x04\x12\x19\n" +
 	"\x15RESTORE_STATE_OPENING\x10\x05\x12\x1a\n" +
 	"\x16RESTORE_STATE_COMPLETE\x10\x06\x12\x1b\n" +
-	"\x17RESTORE_STATE_CANCELLED\x10\aB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"\x17RESTORE_STATE_CANCELLED\x10\a2\x9b\x05\n" +
+	"\aBackups\x12L\n" +
+	"\fCreateBackup\x12!.tidemark.v1.ChangeBackupsRequest\x1a\x19.tidemark.v1.BackupStatus\x12O\n" +
+	"\x0fScheduleBackups\x12!.tidemark.v1.ChangeBackupsRequest\x1a\x19.tidemark.v1.BackupStatus\x12P\n" +
+	"\x10DetachRepository\x12!.tidemark.v1.ChangeBackupsRequest\x1a\x19.tidemark.v1.BackupStatus\x12V\n" +
+	"\x0fGetBackupStatus\x12#.tidemark.v1.GetBackupStatusRequest\x1a\x19.tidemark.v1.BackupStatus\"\x03\x90\x02\x01\x12L\n" +
+	"\vListBackups\x12\x1f.tidemark.v1.ListBackupsRequest\x1a\x17.tidemark.v1.Repository\"\x03\x90\x02\x01\x12[\n" +
+	"\rVerifyBackups\x12!.tidemark.v1.VerifyBackupsRequest\x1a\".tidemark.v1.VerifyBackupsResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x0eRestoreCluster\x12\".tidemark.v1.RestoreClusterRequest\x1a\x14.tidemark.v1.Restore\x12P\n" +
+	"\vRestoreSpan\x12\x1f.tidemark.v1.RestoreSpanRequest\x1a .tidemark.v1.RestoreSpanResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_backups_proto_rawDescOnce sync.Once
@@ -791,34 +1303,65 @@ func file_api_tidemarkpb_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tidemarkpb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_tidemarkpb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_tidemarkpb_backups_proto_goTypes = []any{
-	(RestoreState)(0),        // 0: tidemark.v1.RestoreState
-	(*BackupSchedule)(nil),   // 1: tidemark.v1.BackupSchedule
-	(*RestorablePeriod)(nil), // 2: tidemark.v1.RestorablePeriod
-	(*StaleSpan)(nil),        // 3: tidemark.v1.StaleSpan
-	(*Repository)(nil),       // 4: tidemark.v1.Repository
-	(*BackupStatus)(nil),     // 5: tidemark.v1.BackupStatus
-	(*RestoreSource)(nil),    // 6: tidemark.v1.RestoreSource
-	(*Restore)(nil),          // 7: tidemark.v1.Restore
-	(*Span)(nil),             // 8: tidemark.v1.Span
+	(RestoreState)(0),              // 0: tidemark.v1.RestoreState
+	(*ChangeBackupsRequest)(nil),   // 1: tidemark.v1.ChangeBackupsRequest
+	(*GetBackupStatusRequest)(nil), // 2: tidemark.v1.GetBackupStatusRequest
+	(*ListBackupsRequest)(nil),     // 3: tidemark.v1.ListBackupsRequest
+	(*VerifyBackupsRequest)(nil),   // 4: tidemark.v1.VerifyBackupsRequest
+	(*VerifyBackupsResponse)(nil),  // 5: tidemark.v1.VerifyBackupsResponse
+	(*RestoreClusterRequest)(nil),  // 6: tidemark.v1.RestoreClusterRequest
+	(*RestoreSpanRequest)(nil),     // 7: tidemark.v1.RestoreSpanRequest
+	(*RestoreSpanResponse)(nil),    // 8: tidemark.v1.RestoreSpanResponse
+	(*BackupSchedule)(nil),         // 9: tidemark.v1.BackupSchedule
+	(*RestorablePeriod)(nil),       // 10: tidemark.v1.RestorablePeriod
+	(*StaleSpan)(nil),              // 11: tidemark.v1.StaleSpan
+	(*Repository)(nil),             // 12: tidemark.v1.Repository
+	(*BackupStatus)(nil),           // 13: tidemark.v1.BackupStatus
+	(*RestoreSource)(nil),          // 14: tidemark.v1.RestoreSource
+	(*Restore)(nil),                // 15: tidemark.v1.Restore
+	(*Fence)(nil),                  // 16: tidemark.v1.Fence
+	(*Span)(nil),                   // 17: tidemark.v1.Span
 }
 var file_api_tidemarkpb_backups_proto_depIdxs = []int32{
-	8,  // 0: tidemark.v1.StaleSpan.span:type_name -> tidemark.v1.Span
-	1,  // 1: tidemark.v1.Repository.schedule:type_name -> tidemark.v1.BackupSchedule
-	2,  // 2: tidemark.v1.Repository.periods:type_name -> tidemark.v1.RestorablePeriod
-	3,  // 3: tidemark.v1.Repository.stale_spans:type_name -> tidemark.v1.StaleSpan
-	4,  // 4: tidemark.v1.BackupStatus.repository:type_name -> tidemark.v1.Repository
-	7,  // 5: tidemark.v1.BackupStatus.restore:type_name -> tidemark.v1.Restore
-	8,  // 6: tidemark.v1.RestoreSource.span:type_name -> tidemark.v1.Span
-	6,  // 7: tidemark.v1.Restore.source:type_name -> tidemark.v1.RestoreSource
-	0,  // 8: tidemark.v1.Restore.state:type_name -> tidemark.v1.RestoreState
-	3,  // 9: tidemark.v1.Restore.stale_spans:type_name -> tidemark.v1.StaleSpan
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: tidemark.v1.ChangeBackupsRequest.schedule:type_name -> tidemark.v1.BackupSchedule
+	16, // 1: tidemark.v1.ChangeBackupsRequest.fence:type_name -> tidemark.v1.Fence
+	14, // 2: tidemark.v1.RestoreClusterRequest.source:type_name -> tidemark.v1.RestoreSource
+	16, // 3: tidemark.v1.RestoreClusterRequest.fence:type_name -> tidemark.v1.Fence
+	14, // 4: tidemark.v1.RestoreSpanRequest.source:type_name -> tidemark.v1.RestoreSource
+	15, // 5: tidemark.v1.RestoreSpanResponse.restore:type_name -> tidemark.v1.Restore
+	17, // 6: tidemark.v1.StaleSpan.span:type_name -> tidemark.v1.Span
+	9,  // 7: tidemark.v1.Repository.schedule:type_name -> tidemark.v1.BackupSchedule
+	10, // 8: tidemark.v1.Repository.periods:type_name -> tidemark.v1.RestorablePeriod
+	11, // 9: tidemark.v1.Repository.stale_spans:type_name -> tidemark.v1.StaleSpan
+	12, // 10: tidemark.v1.BackupStatus.repository:type_name -> tidemark.v1.Repository
+	15, // 11: tidemark.v1.BackupStatus.restore:type_name -> tidemark.v1.Restore
+	17, // 12: tidemark.v1.RestoreSource.span:type_name -> tidemark.v1.Span
+	14, // 13: tidemark.v1.Restore.source:type_name -> tidemark.v1.RestoreSource
+	0,  // 14: tidemark.v1.Restore.state:type_name -> tidemark.v1.RestoreState
+	11, // 15: tidemark.v1.Restore.stale_spans:type_name -> tidemark.v1.StaleSpan
+	1,  // 16: tidemark.v1.Backups.CreateBackup:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 17: tidemark.v1.Backups.ScheduleBackups:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 18: tidemark.v1.Backups.DetachRepository:input_type -> tidemark.v1.ChangeBackupsRequest
+	2,  // 19: tidemark.v1.Backups.GetBackupStatus:input_type -> tidemark.v1.GetBackupStatusRequest
+	3,  // 20: tidemark.v1.Backups.ListBackups:input_type -> tidemark.v1.ListBackupsRequest
+	4,  // 21: tidemark.v1.Backups.VerifyBackups:input_type -> tidemark.v1.VerifyBackupsRequest
+	6,  // 22: tidemark.v1.Backups.RestoreCluster:input_type -> tidemark.v1.RestoreClusterRequest
+	7,  // 23: tidemark.v1.Backups.RestoreSpan:input_type -> tidemark.v1.RestoreSpanRequest
+	13, // 24: tidemark.v1.Backups.CreateBackup:output_type -> tidemark.v1.BackupStatus
+	13, // 25: tidemark.v1.Backups.ScheduleBackups:output_type -> tidemark.v1.BackupStatus
+	13, // 26: tidemark.v1.Backups.DetachRepository:output_type -> tidemark.v1.BackupStatus
+	13, // 27: tidemark.v1.Backups.GetBackupStatus:output_type -> tidemark.v1.BackupStatus
+	12, // 28: tidemark.v1.Backups.ListBackups:output_type -> tidemark.v1.Repository
+	5,  // 29: tidemark.v1.Backups.VerifyBackups:output_type -> tidemark.v1.VerifyBackupsResponse
+	15, // 30: tidemark.v1.Backups.RestoreCluster:output_type -> tidemark.v1.Restore
+	8,  // 31: tidemark.v1.Backups.RestoreSpan:output_type -> tidemark.v1.RestoreSpanResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_backups_proto_init() }
@@ -833,9 +1376,9 @@ func file_api_tidemarkpb_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_backups_proto_rawDesc), len(file_api_tidemarkpb_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   15,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_tidemarkpb_backups_proto_goTypes,
 		DependencyIndexes: file_api_tidemarkpb_backups_proto_depIdxs,

@@ -80,6 +80,61 @@ func (PurgeState) EnumDescriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{0}
 }
 
+// LedgerState says whether a restore from the attached repository applies a purge.
+type LedgerState int32
+
+const (
+	// The cluster has no repository.
+	LedgerState_LEDGER_STATE_UNSPECIFIED LedgerState = 0
+	LedgerState_LEDGER_STATE_PENDING     LedgerState = 1
+	LedgerState_LEDGER_STATE_RECORDED    LedgerState = 2
+	// Another cluster has taken the repository over.
+	LedgerState_LEDGER_STATE_FENCED LedgerState = 3
+)
+
+// Enum value maps for LedgerState.
+var (
+	LedgerState_name = map[int32]string{
+		0: "LEDGER_STATE_UNSPECIFIED",
+		1: "LEDGER_STATE_PENDING",
+		2: "LEDGER_STATE_RECORDED",
+		3: "LEDGER_STATE_FENCED",
+	}
+	LedgerState_value = map[string]int32{
+		"LEDGER_STATE_UNSPECIFIED": 0,
+		"LEDGER_STATE_PENDING":     1,
+		"LEDGER_STATE_RECORDED":    2,
+		"LEDGER_STATE_FENCED":      3,
+	}
+)
+
+func (x LedgerState) Enum() *LedgerState {
+	p := new(LedgerState)
+	*p = x
+	return p
+}
+
+func (x LedgerState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LedgerState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tidemarkpb_purges_proto_enumTypes[1].Descriptor()
+}
+
+func (LedgerState) Type() protoreflect.EnumType {
+	return &file_api_tidemarkpb_purges_proto_enumTypes[1]
+}
+
+func (x LedgerState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LedgerState.Descriptor instead.
+func (LedgerState) EnumDescriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{1}
+}
+
 type ErasureDelayReason int32
 
 const (
@@ -139,11 +194,11 @@ func (x ErasureDelayReason) String() string {
 }
 
 func (ErasureDelayReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_tidemarkpb_purges_proto_enumTypes[1].Descriptor()
+	return file_api_tidemarkpb_purges_proto_enumTypes[2].Descriptor()
 }
 
 func (ErasureDelayReason) Type() protoreflect.EnumType {
-	return &file_api_tidemarkpb_purges_proto_enumTypes[1]
+	return &file_api_tidemarkpb_purges_proto_enumTypes[2]
 }
 
 func (x ErasureDelayReason) Number() protoreflect.EnumNumber {
@@ -152,7 +207,7 @@ func (x ErasureDelayReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureDelayReason.Descriptor instead.
 func (ErasureDelayReason) EnumDescriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{1}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{2}
 }
 
 // Purge is the receipt of a write that has range deletes or a name. It covers all deletes of that write.
@@ -178,6 +233,9 @@ type Purge struct {
 	Delays []*ErasureDelay `protobuf:"bytes,10,rep,name=delays,proto3" json:"delays,omitempty"`
 	// Opaque. They identify the last recovery of each of the purge's shards before it committed.
 	RecoveryIds []uint64 `protobuf:"fixed64,11,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
+	// The attached repository, while a file of it may hold a covered version.
+	Backups     []*PurgeBackup `protobuf:"bytes,30,rep,name=backups,proto3" json:"backups,omitempty"`
+	LedgerState LedgerState    `protobuf:"varint,31,opt,name=ledger_state,json=ledgerState,proto3,enum=tidemark.v1.LedgerState" json:"ledger_state,omitempty"`
 	// Set if a retention policy has made the purge.
 	PolicyId      string `protobuf:"bytes,40,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,11 +356,78 @@ func (x *Purge) GetRecoveryIds() []uint64 {
 	return nil
 }
 
+func (x *Purge) GetBackups() []*PurgeBackup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *Purge) GetLedgerState() LedgerState {
+	if x != nil {
+		return x.LedgerState
+	}
+	return LedgerState_LEDGER_STATE_UNSPECIFIED
+}
+
 func (x *Purge) GetPolicyId() string {
 	if x != nil {
 		return x.PolicyId
 	}
 	return ""
+}
+
+type PurgeBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// When the last such file is due to be deleted. Zero while a legal hold keeps the versions.
+	ExpirationTimestamp uint64 `protobuf:"fixed64,2,opt,name=expiration_timestamp,json=expirationTimestamp,proto3" json:"expiration_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PurgeBackup) Reset() {
+	*x = PurgeBackup{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeBackup) ProtoMessage() {}
+
+func (x *PurgeBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeBackup.ProtoReflect.Descriptor instead.
+func (*PurgeBackup) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PurgeBackup) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *PurgeBackup) GetExpirationTimestamp() uint64 {
+	if x != nil {
+		return x.ExpirationTimestamp
+	}
+	return 0
 }
 
 type ErasureDelay struct {
@@ -318,7 +443,7 @@ type ErasureDelay struct {
 
 func (x *ErasureDelay) Reset() {
 	*x = ErasureDelay{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[1]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +455,7 @@ func (x *ErasureDelay) String() string {
 func (*ErasureDelay) ProtoMessage() {}
 
 func (x *ErasureDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[1]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +468,7 @@ func (x *ErasureDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureDelay.ProtoReflect.Descriptor instead.
 func (*ErasureDelay) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{1}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ErasureDelay) GetReason() ErasureDelayReason {
@@ -385,7 +510,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +522,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +535,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{2}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPurgeRequest) GetId() string {
@@ -447,7 +572,7 @@ type ListPurgesRequest struct {
 
 func (x *ListPurgesRequest) Reset() {
 	*x = ListPurgesRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +584,7 @@ func (x *ListPurgesRequest) String() string {
 func (*ListPurgesRequest) ProtoMessage() {}
 
 func (x *ListPurgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +597,7 @@ func (x *ListPurgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPurgesRequest.ProtoReflect.Descriptor instead.
 func (*ListPurgesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{3}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListPurgesRequest) GetSpan() *Span {
@@ -523,7 +648,7 @@ type ListPurgesResponse struct {
 
 func (x *ListPurgesResponse) Reset() {
 	*x = ListPurgesResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +660,7 @@ func (x *ListPurgesResponse) String() string {
 func (*ListPurgesResponse) ProtoMessage() {}
 
 func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +673,7 @@ func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPurgesResponse.ProtoReflect.Descriptor instead.
 func (*ListPurgesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{4}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListPurgesResponse) GetPurges() []*Purge {
@@ -587,7 +712,7 @@ type CheckPurgeRequest struct {
 
 func (x *CheckPurgeRequest) Reset() {
 	*x = CheckPurgeRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +724,7 @@ func (x *CheckPurgeRequest) String() string {
 func (*CheckPurgeRequest) ProtoMessage() {}
 
 func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +737,7 @@ func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{5}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckPurgeRequest) GetSpans() []*Span {
@@ -664,7 +789,7 @@ type CheckPurgeResponse struct {
 
 func (x *CheckPurgeResponse) Reset() {
 	*x = CheckPurgeResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +801,7 @@ func (x *CheckPurgeResponse) String() string {
 func (*CheckPurgeResponse) ProtoMessage() {}
 
 func (x *CheckPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +814,7 @@ func (x *CheckPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckPurgeResponse) GetCutoff() uint64 {
@@ -731,7 +856,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +868,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +881,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetName() string {
@@ -820,7 +945,7 @@ type CreateHoldRequest struct {
 
 func (x *CreateHoldRequest) Reset() {
 	*x = CreateHoldRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +957,7 @@ func (x *CreateHoldRequest) String() string {
 func (*CreateHoldRequest) ProtoMessage() {}
 
 func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +970,7 @@ func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
 func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateHoldRequest) GetName() string {
@@ -898,7 +1023,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1035,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1048,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{10}
 }
 
 type ListHoldsResponse struct {
@@ -935,7 +1060,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1072,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1085,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -980,7 +1105,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1117,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1130,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseHoldRequest) GetName() string {
@@ -1038,7 +1163,7 @@ type ScanVersionsRequest struct {
 
 func (x *ScanVersionsRequest) Reset() {
 	*x = ScanVersionsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1175,7 @@ func (x *ScanVersionsRequest) String() string {
 func (*ScanVersionsRequest) ProtoMessage() {}
 
 func (x *ScanVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1188,7 @@ func (x *ScanVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ScanVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanVersionsRequest) GetSpan() *Span {
@@ -1112,7 +1237,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1249,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1262,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Version) GetKey() []byte {
@@ -1194,7 +1319,7 @@ type ScanVersionsResponse struct {
 
 func (x *ScanVersionsResponse) Reset() {
 	*x = ScanVersionsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1331,7 @@ func (x *ScanVersionsResponse) String() string {
 func (*ScanVersionsResponse) ProtoMessage() {}
 
 func (x *ScanVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1344,7 @@ func (x *ScanVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ScanVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanVersionsResponse) GetVersions() []*Version {
@@ -1246,7 +1371,7 @@ type GetFenceRequest struct {
 
 func (x *GetFenceRequest) Reset() {
 	*x = GetFenceRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1383,7 @@ func (x *GetFenceRequest) String() string {
 func (*GetFenceRequest) ProtoMessage() {}
 
 func (x *GetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1396,7 @@ func (x *GetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFenceRequest.ProtoReflect.Descriptor instead.
 func (*GetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFenceRequest) GetSealSpans() []*Span {
@@ -1297,7 +1422,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1434,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1447,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealRequest) GetSpan() *Span {
@@ -1372,7 +1497,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1509,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1522,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealResponse) GetTimestamp() uint64 {
@@ -1426,7 +1551,7 @@ type NamedSeal struct {
 
 func (x *NamedSeal) Reset() {
 	*x = NamedSeal{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1563,7 @@ func (x *NamedSeal) String() string {
 func (*NamedSeal) ProtoMessage() {}
 
 func (x *NamedSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1576,7 @@ func (x *NamedSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedSeal.ProtoReflect.Descriptor instead.
 func (*NamedSeal) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamedSeal) GetName() string {
@@ -1477,7 +1602,7 @@ type ListSealsRequest struct {
 
 func (x *ListSealsRequest) Reset() {
 	*x = ListSealsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1614,7 @@ func (x *ListSealsRequest) String() string {
 func (*ListSealsRequest) ProtoMessage() {}
 
 func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1627,7 @@ func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsRequest.ProtoReflect.Descriptor instead.
 func (*ListSealsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSealsRequest) GetSpan() *Span {
@@ -1526,7 +1651,7 @@ type ListSealsResponse struct {
 
 func (x *ListSealsResponse) Reset() {
 	*x = ListSealsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1663,7 @@ func (x *ListSealsResponse) String() string {
 func (*ListSealsResponse) ProtoMessage() {}
 
 func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1676,7 @@ func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSealsResponse) GetSeals() []*Span {
@@ -1589,7 +1714,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1726,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1739,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GCHold) GetId() string {
@@ -1663,7 +1788,7 @@ type PurgeSettings struct {
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1800,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1813,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -1741,7 +1866,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1878,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1891,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{24}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -1787,7 +1912,7 @@ type ChangePurgeSettingsRequest struct {
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1924,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1937,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -1868,7 +1993,7 @@ var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xc1\x03\n" +
+	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb2\x04\n" +
 	"\x05Purge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1882,8 +2007,13 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10erased_timestamp\x18\t \x01(\x06R\x0ferasedTimestamp\x121\n" +
 	"\x06delays\x18\n" +
 	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\x12!\n" +
-	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\x12\x1b\n" +
-	"\tpolicy_id\x18( \x01(\tR\bpolicyId\"\x99\x01\n" +
+	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\x122\n" +
+	"\abackups\x18\x1e \x03(\v2\x18.tidemark.v1.PurgeBackupR\abackups\x12;\n" +
+	"\fledger_state\x18\x1f \x01(\x0e2\x18.tidemark.v1.LedgerStateR\vledgerState\x12\x1b\n" +
+	"\tpolicy_id\x18( \x01(\tR\bpolicyId\"R\n" +
+	"\vPurgeBackup\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x121\n" +
+	"\x14expiration_timestamp\x18\x02 \x01(\x06R\x13expirationTimestamp\"\x99\x01\n" +
 	"\fErasureDelay\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -2001,7 +2131,12 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n" +
 	"\x12PURGE_STATE_ERASED\x10\x02\x12\x18\n" +
 	"\x14PURGE_STATE_GIVEN_UP\x10\x03\x12\x16\n" +
-	"\x12PURGE_STATE_UNDONE\x10\x04*\xee\x02\n" +
+	"\x12PURGE_STATE_UNDONE\x10\x04*y\n" +
+	"\vLedgerState\x12\x1c\n" +
+	"\x18LEDGER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14LEDGER_STATE_PENDING\x10\x01\x12\x19\n" +
+	"\x15LEDGER_STATE_RECORDED\x10\x02\x12\x17\n" +
+	"\x13LEDGER_STATE_FENCED\x10\x03*\xee\x02\n" +
 	"\x12ErasureDelayReason\x12$\n" +
 	" ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n" +
@@ -2044,104 +2179,108 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_purges_proto_rawDescData
 }
 
-var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
-	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
-	(*Purge)(nil),                      // 2: tidemark.v1.Purge
-	(*ErasureDelay)(nil),               // 3: tidemark.v1.ErasureDelay
-	(*GetPurgeRequest)(nil),            // 4: tidemark.v1.GetPurgeRequest
-	(*ListPurgesRequest)(nil),          // 5: tidemark.v1.ListPurgesRequest
-	(*ListPurgesResponse)(nil),         // 6: tidemark.v1.ListPurgesResponse
-	(*CheckPurgeRequest)(nil),          // 7: tidemark.v1.CheckPurgeRequest
-	(*CheckPurgeResponse)(nil),         // 8: tidemark.v1.CheckPurgeResponse
-	(*Hold)(nil),                       // 9: tidemark.v1.Hold
-	(*CreateHoldRequest)(nil),          // 10: tidemark.v1.CreateHoldRequest
-	(*ListHoldsRequest)(nil),           // 11: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 12: tidemark.v1.ListHoldsResponse
-	(*ReleaseHoldRequest)(nil),         // 13: tidemark.v1.ReleaseHoldRequest
-	(*ScanVersionsRequest)(nil),        // 14: tidemark.v1.ScanVersionsRequest
-	(*Version)(nil),                    // 15: tidemark.v1.Version
-	(*ScanVersionsResponse)(nil),       // 16: tidemark.v1.ScanVersionsResponse
-	(*GetFenceRequest)(nil),            // 17: tidemark.v1.GetFenceRequest
-	(*SealRequest)(nil),                // 18: tidemark.v1.SealRequest
-	(*SealResponse)(nil),               // 19: tidemark.v1.SealResponse
-	(*NamedSeal)(nil),                  // 20: tidemark.v1.NamedSeal
-	(*ListSealsRequest)(nil),           // 21: tidemark.v1.ListSealsRequest
-	(*ListSealsResponse)(nil),          // 22: tidemark.v1.ListSealsResponse
-	(*GCHold)(nil),                     // 23: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 24: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 25: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 26: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 27: tidemark.v1.Span
-	(*PurgeOptions)(nil),               // 28: tidemark.v1.PurgeOptions
-	(*Mutation)(nil),                   // 29: tidemark.v1.Mutation
-	(*Precondition)(nil),               // 30: tidemark.v1.Precondition
-	(*Fence)(nil),                      // 31: tidemark.v1.Fence
-	(*RequestId)(nil),                  // 32: tidemark.v1.RequestId
+	(LedgerState)(0),                   // 1: tidemark.v1.LedgerState
+	(ErasureDelayReason)(0),            // 2: tidemark.v1.ErasureDelayReason
+	(*Purge)(nil),                      // 3: tidemark.v1.Purge
+	(*PurgeBackup)(nil),                // 4: tidemark.v1.PurgeBackup
+	(*ErasureDelay)(nil),               // 5: tidemark.v1.ErasureDelay
+	(*GetPurgeRequest)(nil),            // 6: tidemark.v1.GetPurgeRequest
+	(*ListPurgesRequest)(nil),          // 7: tidemark.v1.ListPurgesRequest
+	(*ListPurgesResponse)(nil),         // 8: tidemark.v1.ListPurgesResponse
+	(*CheckPurgeRequest)(nil),          // 9: tidemark.v1.CheckPurgeRequest
+	(*CheckPurgeResponse)(nil),         // 10: tidemark.v1.CheckPurgeResponse
+	(*Hold)(nil),                       // 11: tidemark.v1.Hold
+	(*CreateHoldRequest)(nil),          // 12: tidemark.v1.CreateHoldRequest
+	(*ListHoldsRequest)(nil),           // 13: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 14: tidemark.v1.ListHoldsResponse
+	(*ReleaseHoldRequest)(nil),         // 15: tidemark.v1.ReleaseHoldRequest
+	(*ScanVersionsRequest)(nil),        // 16: tidemark.v1.ScanVersionsRequest
+	(*Version)(nil),                    // 17: tidemark.v1.Version
+	(*ScanVersionsResponse)(nil),       // 18: tidemark.v1.ScanVersionsResponse
+	(*GetFenceRequest)(nil),            // 19: tidemark.v1.GetFenceRequest
+	(*SealRequest)(nil),                // 20: tidemark.v1.SealRequest
+	(*SealResponse)(nil),               // 21: tidemark.v1.SealResponse
+	(*NamedSeal)(nil),                  // 22: tidemark.v1.NamedSeal
+	(*ListSealsRequest)(nil),           // 23: tidemark.v1.ListSealsRequest
+	(*ListSealsResponse)(nil),          // 24: tidemark.v1.ListSealsResponse
+	(*GCHold)(nil),                     // 25: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 26: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 27: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 28: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 29: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 30: tidemark.v1.PurgeOptions
+	(*Mutation)(nil),                   // 31: tidemark.v1.Mutation
+	(*Precondition)(nil),               // 32: tidemark.v1.Precondition
+	(*Fence)(nil),                      // 33: tidemark.v1.Fence
+	(*RequestId)(nil),                  // 34: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	27, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	29, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
-	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
-	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	27, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
-	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	27, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	28, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	29, // 8: tidemark.v1.CheckPurgeRequest.mutations:type_name -> tidemark.v1.Mutation
-	30, // 9: tidemark.v1.CheckPurgeRequest.precondition:type_name -> tidemark.v1.Precondition
-	27, // 10: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	27, // 11: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
-	31, // 12: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
-	9,  // 13: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	31, // 14: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
-	27, // 15: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
-	15, // 16: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
-	14, // 17: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
-	27, // 18: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
-	27, // 19: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
-	32, // 20: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
-	31, // 21: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
-	27, // 22: tidemark.v1.NamedSeal.span:type_name -> tidemark.v1.Span
-	27, // 23: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
-	27, // 24: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
-	27, // 25: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
-	20, // 26: tidemark.v1.ListSealsResponse.named_seals:type_name -> tidemark.v1.NamedSeal
-	23, // 27: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	31, // 28: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
-	4,  // 29: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 30: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 31: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	25, // 32: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	26, // 33: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 34: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 35: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 36: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	14, // 37: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
-	18, // 38: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
-	21, // 39: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
-	18, // 40: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
-	17, // 41: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
-	2,  // 42: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 43: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 44: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	24, // 45: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	24, // 46: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 47: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 48: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 49: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	16, // 50: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
-	19, // 51: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
-	22, // 52: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
-	19, // 53: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
-	31, // 54: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
-	42, // [42:55] is the sub-list for method output_type
-	29, // [29:42] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
+	4,  // 3: tidemark.v1.Purge.backups:type_name -> tidemark.v1.PurgeBackup
+	1,  // 4: tidemark.v1.Purge.ledger_state:type_name -> tidemark.v1.LedgerState
+	2,  // 5: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
+	29, // 6: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	3,  // 7: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
+	29, // 8: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	30, // 9: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	31, // 10: tidemark.v1.CheckPurgeRequest.mutations:type_name -> tidemark.v1.Mutation
+	32, // 11: tidemark.v1.CheckPurgeRequest.precondition:type_name -> tidemark.v1.Precondition
+	29, // 12: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	29, // 13: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	33, // 14: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
+	11, // 15: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	33, // 16: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
+	29, // 17: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
+	17, // 18: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
+	16, // 19: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
+	29, // 20: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
+	29, // 21: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	34, // 22: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	33, // 23: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
+	29, // 24: tidemark.v1.NamedSeal.span:type_name -> tidemark.v1.Span
+	29, // 25: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	29, // 26: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	29, // 27: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	22, // 28: tidemark.v1.ListSealsResponse.named_seals:type_name -> tidemark.v1.NamedSeal
+	25, // 29: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	33, // 30: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
+	6,  // 31: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	7,  // 32: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	9,  // 33: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	27, // 34: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	28, // 35: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	12, // 36: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	13, // 37: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	15, // 38: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	16, // 39: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
+	20, // 40: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	23, // 41: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	20, // 42: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	19, // 43: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
+	3,  // 44: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	8,  // 45: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	10, // 46: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	26, // 47: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	26, // 48: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	11, // 49: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	14, // 50: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	11, // 51: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	18, // 52: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
+	21, // 53: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	24, // 54: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	21, // 55: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	33, // 56: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -2155,8 +2294,8 @@ func file_api_tidemarkpb_purges_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   25,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

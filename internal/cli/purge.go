@@ -78,20 +78,28 @@ type delayRecord struct {
 	Hold    string   `json:"hold,omitempty"`
 }
 
+type purgeBackupRecord struct {
+	URL string `json:"url"`
+	// ExpirationTimestamp is omitted under a legal hold.
+	ExpirationTimestamp uint64 `json:"expiration_timestamp,string,omitempty"`
+}
+
 // purgeRecord is the JSON form of a receipt.
 type purgeRecord struct {
-	PurgeID         string             `json:"purge_id"`
-	Name            string             `json:"name"`
-	Principal       string             `json:"principal"`
-	PolicyID        string             `json:"policy_id,omitempty"`
-	Spans           []spanRecord       `json:"spans"`
-	Keys            []receiptKeyRecord `json:"keys,omitempty"`
-	Cutoff          uint64             `json:"cutoff,string"`
-	CommitTimestamp uint64             `json:"commit_timestamp,string"`
-	State           string             `json:"state"`
-	ErasureDeadline uint64             `json:"erasure_deadline,string"`
-	ErasedTimestamp uint64             `json:"erased_timestamp,string,omitempty"`
-	Delays          []delayRecord      `json:"delays"`
+	PurgeID         string              `json:"purge_id"`
+	Name            string              `json:"name"`
+	Principal       string              `json:"principal"`
+	PolicyID        string              `json:"policy_id,omitempty"`
+	Spans           []spanRecord        `json:"spans"`
+	Keys            []receiptKeyRecord  `json:"keys,omitempty"`
+	Cutoff          uint64              `json:"cutoff,string"`
+	CommitTimestamp uint64              `json:"commit_timestamp,string"`
+	State           string              `json:"state"`
+	ErasureDeadline uint64              `json:"erasure_deadline,string"`
+	ErasedTimestamp uint64              `json:"erased_timestamp,string,omitempty"`
+	Delays          []delayRecord       `json:"delays"`
+	Backups         []purgeBackupRecord `json:"backups,omitempty"`
+	LedgerState     string              `json:"ledger_state,omitempty"`
 	// HasNewerRows is unset in a list, and if the spans cannot be read.
 	HasNewerRows *bool `json:"has_newer_rows,omitempty"`
 }
@@ -109,6 +117,12 @@ func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
 	for _, key := range purge.Keys {
 		text, hexText := app.encodeData(key)
 		record.Keys = append(record.Keys, receiptKeyRecord{Key: text, KeyHex: hexText})
+	}
+	for _, backup := range purge.Backups {
+		record.Backups = append(record.Backups, purgeBackupRecord{backup.Url, backup.ExpirationTimestamp})
+	}
+	if purge.LedgerState != pb.LedgerState_LEDGER_STATE_UNSPECIFIED {
+		record.LedgerState = strings.ToLower(strings.TrimPrefix(purge.LedgerState.String(), "LEDGER_STATE_"))
 	}
 	for _, delay := range purge.Delays {
 		reason := strings.ToLower(strings.TrimPrefix(delay.Reason.String(), "ERASURE_DELAY_REASON_"))
@@ -292,6 +306,13 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 		for _, delay := range record.Delays {
 			printRow(writer, "Delay:", delay.Message)
 		}
+		for _, backup := range record.Backups {
+			until := "--keep after the release of their holds"
+			if backup.ExpirationTimestamp != 0 {
+				until = formatTime(backup.ExpirationTimestamp)
+			}
+			printRow(writer, "Backups:", backup.URL+" may hold the rows until "+until+" (ledger: "+record.LedgerState+")")
+		}
 		printRow(writer, "Newer rows:", newerRows)
 	})
 	switch {
@@ -383,13 +404,19 @@ func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest)
 	for printed := ""; ; {
 		purge, err := callFleet(ctx, app, purges.GetPurge, request)
 		isOutage := getExitCode(err) == exitUnavailable && app.clusterID.Load() != 0
-		if purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED || err != nil && (ctx.Err() == nil && !isOutage || ctx.Err() != nil && printed == "") {
+		if purge.GetLedgerState() == pb.LedgerState_LEDGER_STATE_FENCED {
+			return nil, newExitError(exitCheckFailed, "purge %s %s", purge.Id, pb.FencedLedgerMessage)
+		}
+		if purge.IsComplete() || err != nil && (ctx.Err() == nil && !isOutage || ctx.Err() != nil && printed == "") {
 			return purge, err
 		}
 		if purge.GetState() == pb.PurgeState_PURGE_STATE_UNDONE {
 			return nil, newExitError(exitCheckFailed, "purge %s was undone, and will not be reported erased", purge.Id)
 		}
 		var messages []string
+		if purge.GetLedgerState() == pb.LedgerState_LEDGER_STATE_PENDING {
+			messages = append(messages, "the ledger of the backups is not known to have the purge")
+		}
 		for _, delay := range purge.GetDelays() {
 			messages = append(messages, delay.Message)
 		}

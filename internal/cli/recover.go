@@ -52,7 +52,7 @@ const (
 )
 
 func newRecoverCommand(app *app) *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, detachesBackup bool
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue as a new cluster, without the nodes that are missing or the data that is lost",
@@ -60,7 +60,7 @@ func newRecoverCommand(app *app) *cobra.Command {
 			"It calls each node at its advertised address. If it is interrupted, run it again.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.recoverCluster(command.Context(), isConfirmed)
+			return app.recoverCluster(command.Context(), isConfirmed, detachesBackup)
 		},
 	}
 	finish := &cobra.Command{
@@ -70,6 +70,7 @@ func newRecoverCommand(app *app) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "accept the risk without being asked")
+	command.Flags().BoolVar(&detachesBackup, "detach-backup", false, "end the backups for good, instead of taking over their repository")
 	finish.Flags().BoolVar(&isConfirmed, "yes", false, "make the statement without being asked")
 	var destroyedNodeIDs []uint
 	cancel := &cobra.Command{
@@ -162,7 +163,7 @@ func (app *app) surveyCluster(ctx context.Context) (survey *recovery.Survey, _ e
 	return survey, err
 }
 
-func (app *app) recoverCluster(ctx context.Context, isConfirmed bool) error {
+func (app *app) recoverCluster(ctx context.Context, isConfirmed, detachesBackup bool) error {
 	survey, err := app.surveyCluster(ctx)
 	if err != nil {
 		return err
@@ -175,7 +176,7 @@ func (app *app) recoverCluster(ctx context.Context, isConfirmed bool) error {
 	}
 	switch {
 	case survey.IsFrozen() || !survey.HasResumed && needsRecovery(cluster, survey.Preview):
-		if cluster, err = app.foundSuccessor(ctx, survey, isConfirmed); err != nil {
+		if cluster, err = app.foundSuccessor(ctx, survey, isConfirmed, detachesBackup); err != nil {
 			return err
 		}
 	case survey.HasResumed:
@@ -221,7 +222,7 @@ func (app *app) printRecoveryRisks(survey *recovery.Survey) {
 	}
 }
 
-func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isConfirmed bool) (*pb.ClusterStatus, error) {
+func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isConfirmed, detachesBackup bool) (*pb.ClusterStatus, error) {
 	app.printRecoveryRisks(survey)
 	if !isConfirmed {
 		if err := app.confirmAction("Found the successor?"); err != nil {
@@ -230,6 +231,7 @@ func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isC
 	}
 	successorID := rand.Uint64() | 1
 	err := app.runOperator(ctx, func(operator *recovery.Operator) error {
+		operator.DetachesBackup = detachesBackup
 		_, err := operator.FoundSuccessor(survey, successorID)
 		return err
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/cli/rowfile"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/local"
@@ -37,6 +38,8 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	addDuration(&config.MaxClockOffset, "max-clock-offset", 500*time.Millisecond, "a node whose clock is further from its peers' does not lead")
 	addDuration(&config.CycleInterval, "cycle-interval", 2*time.Millisecond, "under load, batch work for up to this long to save CPU; 0 gives the lowest latency")
 	addDuration(&config.Tuning.RepairDelay, "repair-delay", directory.DefaultRepairDelay, "rebuild an unreachable node's replicas elsewhere after this time")
+	config.BackupBytesPerSecond = backup.DefaultBytesPerSecond
+	flags.Var((*sizeFlag)(&config.BackupBytesPerSecond), "backup-rate", "the most that this node reads per second for the bases of backups")
 	config.SnapshotBytesPerSecond = store.DefaultSnapshotBytesPerSecond
 	flags.Var((*sizeFlag)(&config.SnapshotBytesPerSecond), "snapshot-rate", "the most that this node sends per second to rebuild or move replicas")
 	config.SplitBytes = directory.DefaultSplitBytes

@@ -29,8 +29,19 @@ var gateChecks = []struct {
 	check func(upgrade *rollingUpgrade, isEnabled bool) error
 }{
 	{version.VersionFile, (*rollingUpgrade).checkVersionFiles},
+	{version.Backups, (*rollingUpgrade).checkBackup},
 	{version.ShardMerges, (*rollingUpgrade).checkMerge},
 	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
+}
+
+func (upgrade *rollingUpgrade) checkBackup(isEnabled bool) error {
+	err := upgrade.runTidemark("backup", "create", "file://"+upgrade.Cluster.Nodes[0].DataDirectory+"-backups")
+	if isEnabled {
+		return err
+	} else if !strings.Contains(fmt.Sprint(err), "upgrade finalize") && !strings.Contains(fmt.Sprint(err), "unknown service") {
+		return errors.Join(errors.New("expected a refusal of the backup"), err)
+	}
+	return nil
 }
 
 func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {

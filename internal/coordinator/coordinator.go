@@ -68,6 +68,9 @@ type Stats struct {
 
 // Coordinator is one node's coordinator.
 type Coordinator struct {
+	// ruleVersions has the rules of each shard at its last survey.
+	ruleVersions map[identity.ShardID]ruleVersion
+
 	options Options
 	// clientID and sequencer make the IDs of the writes that arrive without one.
 	clientID     uint64

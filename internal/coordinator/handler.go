@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -42,7 +43,11 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	case request.Request != nil:
 		handler.serveRequest()
 	case request.Command != nil:
-		handler.proposeCommand()
+		handler.proposeCommand(request.Command)
+	case request.Restore != nil:
+		handler.proposeRestore()
+	case request.Survey:
+		handler.surveyShard()
 	case request.Load != nil:
 		handler.loadRows()
 	case request.GetReadTimestamp:
@@ -97,8 +102,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	}
 }
 
-func (handler *shardHandler) proposeCommand() {
-	handler.coordinator.options.Store.Propose(handler.shardID, handler.request.Command, func(result shard.Result) {
+func (handler *shardHandler) proposeCommand(command *shardpb.Command) {
+	handler.coordinator.options.Store.Propose(handler.shardID, command, func(result shard.Result) {
 		handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{
 			Error: result.Error, Timestamp: uint64(result.Timestamp),
 		})

@@ -40,6 +40,13 @@ func (directory *Directory) UpdateSetting(name string, update func(old []byte) (
 	directory.ChangeSetting(name, "", nil, update, done)
 }
 
+// ReplaceSetting makes one attempt to store value. It fails with CONFLICT unless the node's copy of the setting is current.
+func (directory *Directory) ReplaceSetting(name string, value []byte, done func(*pb.Error)) {
+	setting := &directorypb.Setting{Name: name, Value: value}
+	request := &directorypb.SetSettingRequest{Setting: setting, ExpectedSequence: directory.GetSettingSequence(name)}
+	directory.changeRecords(&directorypb.ServiceRequest{SetSetting: request}, done)
+}
+
 // ChangeSetting atomically replaces a setting with the result of update; an empty result unsets it. update may run
 // several times, also on its own earlier result, so it must be idempotent. It does not run if an earlier attempt has
 // applied change, which may be nil. On success this node has the new value, and the others have it within a report interval.

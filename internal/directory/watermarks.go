@@ -27,6 +27,12 @@ func (directory *Directory) GetWatermarks() watermark.Map {
 	return marks
 }
 
+// LowerWatermarks limits the cluster's watermarks to timestamp, from which on a restore has added history to the nodes' files.
+// Otherwise all nodes would count as regressed for as long as that history is held.
+func (directory *Directory) LowerWatermarks(timestamp hlc.Timestamp, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{LowerWatermarks: uint64(timestamp)}, done)
+}
+
 // listShardExposures omits the leaders whose logs are behind the erasure schedule. Those may be deposed, and would delay all keys.
 func (directory *Directory) listShardExposures(absences []*directorypb.Absence) (shards []*directorypb.ShardExposure) {
 	options := &directory.options

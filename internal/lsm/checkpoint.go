@@ -32,6 +32,7 @@ type Checkpoint struct {
 func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp hlc.Timestamp) *Checkpoint {
 	checkpoint := &Checkpoint{tree: tree, metadata: metadata, segments: tree.metadataSegments, spanLimit: tree.spanLimit}
 	tree.isFlushUrgent.Store(false)
+	tree.thresholdLimit.Store(0)
 	tree.tombstoneMutex.Lock()
 	defer tree.tombstoneMutex.Unlock()
 	checkpoint.added = slices.Clip(tree.unpublished)
@@ -119,6 +120,7 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 		return ErrClosed
 	}
 	defer view.Release()
+	checkpoint.limitThresholds()
 	spec := TreeSpec{tree.shardID, tree.replicaID, view.span.Intersect(checkpoint.spanLimit), checkpoint.metadata}
 	stageCheckpoint, isNarrowed := checkpoint.stageAdvance, !spec.Span.Equal(view.span)
 	if isNarrowed {

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -62,6 +63,7 @@ type Config struct {
 	// RetentionPeriod is described in purge.Options.
 	RetentionPeriod time.Duration
 	Tuning          directory.Tuning
+	BackupTuning    backup.Tuning
 
 	Loop      env.Loop
 	Executor  env.Executor
@@ -85,6 +87,7 @@ type Node struct {
 	Directory   *directory.Directory
 	Purges      *purge.Service
 	Access      *access.Gate
+	Backups     *backup.Service
 	RateLimits  *ratelimit.Enforcer
 	Feeds       *feed.Service
 	Liveness    *liveness.Monitor
@@ -163,7 +166,19 @@ func Start(config Config) (*Node, error) {
 		Receipts: node.Purges.Receipts, WaitForReceipts: node.Coordinator.WaitForReceipts,
 		Authorize: node.authorizeLoad,
 	}).LoadIntoShard)
+	node.startBackups(config)
 	return node, nil
+}
+
+func (node *Node) startBackups(config Config) {
+	node.Backups = backup.New(backup.Options{
+		ClusterID: config.Identity.ClusterID, Tuning: config.BackupTuning,
+		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store, Routes: node.Routes,
+		Coordinator: node.Coordinator, Directory: node.Directory, Purges: node.Purges, Access: node.Access,
+		Random: config.Random, Logger: config.Logger,
+	})
+	node.Purges.Receipts.SetBackups(node.Backups)
+	node.Purges.Holds.CheckChange = node.Backups.CheckNoRestore
 }
 
 // authorizeLoad fails unless user may put the keys of rows.
@@ -220,7 +235,12 @@ func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 }
 
 // Close releases the node's files. The loop and the executor must have stopped.
-func (node *Node) Close() error { return node.Store.Close() }
+func (node *Node) Close() error {
+	if node.Backups != nil {
+		node.Backups.Close()
+	}
+	return node.Store.Close()
+}
 
 // loadReplicas implements load.Replicas.
 type loadReplicas struct {

@@ -96,14 +96,14 @@ func New(options Options) *Service {
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,
 		Coordinator: options.Coordinator, Directory: options.Directory, Holds: service.Holds, Logger: options.Logger,
 		GetRetention:  func() time.Duration { return time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second },
-		SyncRetention: func(done func(*pb.Error)) { options.Directory.SyncSetting(settingName, done) },
+		SyncRetention: func(done func(*pb.Error)) { options.Directory.SyncSetting(SettingName, done) },
 	})
 	service.names = named.NewService(named.Options{
 		Names: service.Receipts, Coordinator: options.Coordinator, Directory: options.Directory, RequestIDs: requestIDs,
 		ValidatePurge: service.validatePurge, SendPurge: service.Seals.SendPurge,
 	})
 	options.Loop.Post(func() {
-		options.Directory.WatchSetting(settingName, service.observeSettings)
+		options.Directory.WatchSetting(SettingName, service.observeSettings)
 		service.Holds.Start()
 		service.Receipts.Start()
 	})

@@ -18,7 +18,8 @@ const (
 	DefaultReceiptRetention = 30 * 24 * time.Hour
 	MaxReceiptRetention     = 100 * 365 * 24 * time.Hour
 
-	settingName = "purge"
+	// SettingName is the directory's setting with the pb.PurgeSettings.
+	SettingName = "purge"
 )
 
 func addDefaults(settings *pb.PurgeSettings) *pb.PurgeSettings {
@@ -38,7 +39,7 @@ func (service *Service) observeSettings(value []byte) {
 }
 
 func (service *Service) getConfiguredLimits() *shardpb.PurgeLimits {
-	version := service.options.Directory.GetSettingVersion(settingName)
+	version := service.options.Directory.GetSettingVersion(SettingName)
 	return &shardpb.PurgeLimits{Version: version, MaxBytes: service.settings.MaxBytes, MaxShardCount: service.settings.MaxShardCount}
 }
 
@@ -108,7 +109,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 			service.Limits.LogLimits(func(failure *pb.Error) { done(settings, failure) })
 		}
 	}
-	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) {
+	service.options.Directory.ChangeSetting(SettingName, principal, fenced, update, func(failure *pb.Error) {
 		if failure != nil || change.ReceiptRetentionSeconds == 0 {
 			finish(failure)
 			return

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// settingName is the directory setting that holds a pb.RateLimitList.
-	settingName      = "rate_limits"
+	// SettingName is the directory setting that holds a pb.RateLimitList.
+	// SettingName is the directory's setting with the limits.
+	SettingName      = "rate_limits"
 	maxRowsPerSecond = 1_000_000_000
 )
 
@@ -27,8 +28,8 @@ func decodeLimits(encoded []byte) (*pb.RateLimitList, *pb.Error) {
 
 // ListLimits returns the current limits or, while the directory is unavailable, those that the node enforces, marked as unconfirmed.
 func (enforcer *Enforcer) ListLimits(done func(*pb.RateLimitList, *pb.Error)) {
-	enforcer.options.Directory.SyncSetting(settingName, func(syncFailure *pb.Error) {
-		list, failure := decodeLimits(enforcer.options.Directory.GetSetting(settingName))
+	enforcer.options.Directory.SyncSetting(SettingName, func(syncFailure *pb.Error) {
+		list, failure := decodeLimits(enforcer.options.Directory.GetSetting(SettingName))
 		if failure == nil {
 			list.IsUnconfirmed = syncFailure != nil
 		}
@@ -80,11 +81,11 @@ func (enforcer *Enforcer) replaceLimit(user string, span *pb.Span, replacement *
 	}
 	// The directory keeps the object's name after the limit's removal, so that holds no key.
 	change := &directory.Change{Fence: fence, Object: fmt.Sprintf("the rate limit with the start key hash %016x", xxhash.Sum64(span.Start))}
-	enforcer.options.Directory.ChangeSetting(settingName, user, change, update, func(failure *pb.Error) {
+	enforcer.options.Directory.ChangeSetting(SettingName, user, change, update, func(failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 			return
 		}
-		done(decodeLimits(enforcer.options.Directory.GetSetting(settingName)))
+		done(decodeLimits(enforcer.options.Directory.GetSetting(SettingName)))
 	})
 }

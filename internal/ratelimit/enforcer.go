@@ -42,7 +42,7 @@ type Enforcer struct {
 // New returns an enforcer that follows the directory's limits.
 func New(options Options) *Enforcer {
 	enforcer := &Enforcer{options: options}
-	options.Directory.WatchSetting(settingName, enforcer.loadLimits)
+	options.Directory.WatchSetting(SettingName, enforcer.loadLimits)
 	usageMethod.Handle(options.Endpoint, enforcer.handleUsage)
 	return enforcer
 }

@@ -54,3 +54,14 @@ func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
 	}
 	return nil
 }
+
+// GetPurgeState returns the final state that the recoveries give purge, or zero.
+func (history History) GetPurgeState(purge *pb.Purge) pb.PurgeState {
+	switch {
+	case !history.IsPurgeUndone(purge.Id) && history.FindGivingUp(purge) != nil:
+		return pb.PurgeState_PURGE_STATE_GIVEN_UP
+	case history.IsPurgeUndone(purge.Id) || history.MayOmitUndo(purge):
+		return pb.PurgeState_PURGE_STATE_UNDONE
+	}
+	return 0
+}

@@ -15,6 +15,8 @@ var ErrUnreachable = errors.New("no node of a cluster answers at the endpoints")
 
 // Operator runs the steps of "tidemark recover". All state is on the nodes, so another run continues one that was interrupted.
 type Operator struct {
+	// DetachesBackup makes a successor detach the backup repository, instead of taking it over.
+	DetachesBackup bool
 	// Endpoints are the addresses through which it finds the other nodes.
 	Endpoints []string
 	// SendRequest returns the answer of each address, or nil for one that gives none.
@@ -198,6 +200,10 @@ func listAddresses(reports []*Report) (addresses []string) {
 // FoundSuccessor freezes the nodes of survey, whose preview the operator has confirmed, and moves them to a cluster with successorID.
 // After an error they may be frozen until another run, or CancelRecovery.
 func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*Plan, error) {
+	_, err := operator.readBackupTimestamp(survey.Reports) // An unreachable repository should freeze no node.
+	if err != nil {
+		return nil, err
+	}
 	confirmed := survey.Preview
 	first := confirmed.Members[0]
 	request := &Request{ClusterId: confirmed.PredecessorId, Freeze: true, Run: &recoverypb.Run{SuccessorId: successorID, FirstNodeId: first.NodeId}}
@@ -227,6 +233,9 @@ func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*P
 		return nil, fmt.Errorf("another run of the command is founding cluster %d", other.SuccessorId)
 	}
 	plan, err := MakePlan(reports, successorID)
+	if err == nil {
+		err = operator.addBackupToPlan(plan, reports)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -97,3 +97,12 @@ func cutRecord(block []byte, record *Record) []byte {
 	}
 	return block[size:]
 }
+
+// CutRecords divides block after the record with which it reaches minBytes or maxCount records.
+func CutRecords(block []byte, minBytes, maxCount int) (first, remaining []byte) {
+	var record Record
+	for remaining = block; len(remaining) > 0 && len(block)-len(remaining) < minBytes && maxCount > 0; maxCount-- {
+		remaining = cutRecord(remaining, &record)
+	}
+	return block[:len(block)-len(remaining)], remaining
+}

@@ -45,7 +45,9 @@ type Config struct {
 	SplitBytes int64
 	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
 	SnapshotBytesPerSecond int64
-	Tuning                 directory.Tuning
+	// BackupBytesPerSecond bounds the keys and values that the node reads for bases. Zero means the default.
+	BackupBytesPerSecond int64
+	Tuning               directory.Tuning
 
 	// Credentials is nil for plaintext, which needs a loopback address or IsInsecure.
 	Credentials *security.NodeCredentials

@@ -89,7 +89,7 @@ func TestEveryChangingMethodHasAFence(t *testing.T) {
 	// No later call reverses these. The writes of a stream are those of Write. A load is ordered by its as-of time.
 	// A merge names its source, whose ID no split creates again.
 	irreversible := []string{
-		"Stream", "LoadRows", "MarkPurgeUndone", "SplitShard", "PreSplit", "MergeShard",
+		"Stream", "LoadRows", "RestoreSpan", "MarkPurgeUndone", "SplitShard", "PreSplit", "MergeShard",
 		"FinalizeVersion", "FinishRecovery", "Join", "CreateCluster",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
@@ -97,7 +97,7 @@ func TestEveryChangingMethodHasAFence(t *testing.T) {
 			service := file.Services().Get(serviceIndex)
 			for methodIndex := range service.Methods().Len() {
 				name := string(service.Methods().Get(methodIndex).Name())
-				isTested := slices.ContainsFunc(listOppositeChanges(), func(pair [2]changeCall) bool {
+				isTested := slices.ContainsFunc(append(listOppositeChanges(), listOppositeBackupChanges("", "")...), func(pair [2]changeCall) bool {
 					field, _ := pb.FindFenceField(pair[0].request)
 					return field != nil && strings.HasSuffix(pair[0].method, string(service.FullName())+"/"+name)
 				})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -119,7 +120,7 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, previ
 		commands = rest
 		timestamp := header.FirstTimestamp + hlc.Timestamp(index)
 		result := Result{Timestamp: timestamp}
-		if encoding != encodingPlainWrite || machine.mayBeReserved(timestamp) || machine.state.IsFrozen() ||
+		if encoding != encodingPlainWrite || machine.mayBeReserved(timestamp) || machine.state.IsFrozen() || machine.state.IsRestoring() ||
 			!machine.applyPlainWrite(body, timestamp, results != nil, &result) {
 			if decoder == nil {
 				decoder = new(commandDecoder)
@@ -154,7 +155,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		return fmt.Errorf("%T has timestamp %d, expected one above %d", command.Kind, timestamp, referenced)
 	}
 	machine.state.recordForeignKeys(command.GetWrite(), timestamp)
-	result.Error = machine.state.CheckFrozen(command)
+	result.Error = cmp.Or(machine.state.CheckFrozen(command), machine.state.checkOpen(command))
 	if result.Error != nil {
 		return nil
 	}
@@ -173,6 +174,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		result.Timestamp = machine.applyOrder(kind.Order)
 	case *shardpb.Command_Load:
 		err = machine.applyLoad(kind.Load, timestamp, result)
+	case *shardpb.Command_Restore:
+		err = machine.applyRestore(kind.Restore, timestamp, result)
 	case *shardpb.Command_Cancel:
 		result.Error = machine.applyCancel(kind.Cancel)
 	case *shardpb.Command_Finish:
@@ -224,7 +227,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Timestamp) {
 	state := &machine.state
 	state.RequestedGCThreshold = hlc.Timestamp(command.GetThreshold())
-	if state.IsCopying() {
+	if state.IsCopying() || state.IsRestoring() {
 		return
 	}
 	threshold := min(state.RequestedGCThreshold, state.getGCLimit(timestamp))

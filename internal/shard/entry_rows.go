@@ -12,6 +12,6 @@ func AddsRows(entry raft.Entry) bool {
 	_, commands, _ := DecodeEntry(entry) // Its apply reports a malformed entry.
 	return slices.ContainsFunc(commands, func(command *shardpb.Command) bool {
 		return len(command.GetWrite().GetMutations())+len(command.GetPrepare().GetPart().GetMutations()) > 0 ||
-			command.GetLoad() != nil || command.GetSplit() != nil
+			command.GetLoad() != nil || command.GetRestore() != nil || command.GetSplit() != nil
 	})
 }

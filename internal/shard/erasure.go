@@ -15,6 +15,9 @@ const (
 	commandSetGCPolicyField      = 12
 	commandLoadField             = 30
 	commandMergeStepField        = 60
+	commandRestoreField          = 80
+	restoreTimestampField        = 4
+	restoreRecordsField          = 6
 	mergeStepWatermarkField      = 7
 	preparePendingTimestampField = 5
 	loadFilterTimestampField     = 1
@@ -58,6 +61,10 @@ func summarizeValues(commands []byte) valueSummary {
 			summary.lowerWatermark(field, preparePendingTimestampField)
 		} else if field := findField(body, commandLoadField); field != nil {
 			summary.lowerWatermark(field, loadFilterTimestampField)
+		} else if field := findField(body, commandRestoreField); field != nil {
+			if restore, _ := protowire.ConsumeBytes(field); findField(restore, restoreRecordsField) != nil {
+				summary.lowerWatermark(field, restoreTimestampField)
+			}
 		} else if field := findField(body, commandMergeStepField); field != nil {
 			summary.hasWrite = true
 			if step, _ := protowire.ConsumeBytes(field); findField(step, mergeStepWatermarkField) != nil {

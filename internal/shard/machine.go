@@ -35,7 +35,7 @@ type Machine struct {
 	failure atomic.Pointer[error]
 	// pageCache is nil unless PageCache.AddMachine has set it, with an ID that no other machine has.
 	pageCache   *PageCache
-	pageCacheID uint64
+	pageCacheID atomic.Uint64
 
 	// The remaining fields belong to the writer.
 	state   State
@@ -215,7 +215,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
 		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
-		RemovedBounds: metadata.RemovedBounds,
+		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore,
 	}
 	return state.indexRecords()
 }
@@ -232,7 +232,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
-		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds,
+		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

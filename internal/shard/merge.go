@@ -91,7 +91,7 @@ func (state *State) CheckMergeStep(step *shardpb.MergeStep) *pb.Error {
 	case shardpb.MergeStep_KIND_FORGET:
 		isAllowed = isSameMerge && !state.IsCopying() && !state.IsFrozen()
 	case shardpb.MergeStep_KIND_FREEZE:
-		isAllowed = state.Merge == nil && !state.HasUnresolvedWrites()
+		isAllowed = state.Merge == nil && !state.HasUnresolvedWrites() && !state.IsRestoring()
 	case shardpb.MergeStep_KIND_UNFREEZE:
 		isAllowed = isSameMerge || !state.IsFrozen()
 	case shardpb.MergeStep_KIND_KEEP_BOUNDARY:

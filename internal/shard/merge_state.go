@@ -64,6 +64,9 @@ func (state *State) addSourceState(source *State) {
 	state.FirstPointDelete = min(state.FirstPointDelete, source.FirstPointDelete)
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
+	if source.Restore.GetId() > state.Restore.GetId() || source.Restore.GetTimestamp() > state.Restore.GetTimestamp() {
+		state.Restore = source.Restore
+	}
 	state.HighestCutoff = max(state.HighestCutoff, source.HighestCutoff)
 	state.exposeToAllNodes(source.HighestTimestamp)
 	for _, foreign := range source.Exposure.GetForeignKeys() {

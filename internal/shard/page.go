@@ -163,7 +163,7 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 	if request.KeysOnly || request.CountOnly {
 		cache = nil
 		response, err = scanWithoutValues(view, request, readTimestamp)
-	} else if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
+	} else if page := cache.lockPage(machine.pageCacheID.Load(), request, readTimestamp); page != nil {
 		response, err = page.serveRequest(view, request, readTimestamp)
 		cache.unlockPage(page)
 	} else {
@@ -174,7 +174,7 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 		response = builder.makeResponse(request, readTimestamp)
 	}
 	if errors.Is(err, lsm.ErrWouldBlock) {
-		cache.forgetMiss(machine.pageCacheID, request)
+		cache.forgetMiss(machine.pageCacheID.Load(), request)
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)

@@ -66,7 +66,8 @@ func (cache *PageCache) GetStats() PageCacheStats {
 // AddMachine makes the scans of machine use the cache. Call it before the first one. A machine shares
 // no pages with an earlier one of its shard, which may have another history after a forced recovery.
 func (cache *PageCache) AddMachine(machine *Machine) {
-	machine.pageCache, machine.pageCacheID = cache, cache.lastMachineID.Add(1)
+	machine.pageCache = cache
+	machine.forgetCachedPages()
 }
 
 func appendPageKey(key []byte, machineID uint64, request *pb.ScanRequest) []byte {
@@ -146,5 +147,12 @@ func (cache *PageCache) unlockPage(page *cachedPage) {
 		}
 		delete(cache.pagesByHash, oldest.hash)
 		oldest.isEvicted, cache.stats.Bytes = true, cache.stats.Bytes-oldest.chargedBytes
+	}
+}
+
+// forgetCachedPages gives the machine an ID under which no page is cached.
+func (machine *Machine) forgetCachedPages() {
+	if machine.pageCache != nil {
+		machine.pageCacheID.Store(machine.pageCache.lastMachineID.Add(1))
 	}
 }

@@ -27,6 +27,9 @@ func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, rea
 	if failure := machine.failure.Load(); failure != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica has stopped: %v", *failure)
 	}
+	if state.IsRestoring() {
+		return nil, state.NewRestoringError()
+	}
 	if state.IsFrozen() {
 		return nil, state.NewFrozenError()
 	}

@@ -62,6 +62,8 @@ type State struct {
 	PendingSplits []*PendingSplit
 	// Merge is nil unless the shard takes part in one.
 	Merge *shardpb.Merge
+	// Restore is nil unless a restore has reached the shard or an ancestor.
+	Restore *shardpb.RestoreState
 	// Boundary may be nil.
 	Boundary *shardpb.Boundary
 	// RemovedBounds is a result of shardpb.JoinRemovedBounds. Children inherit it.

@@ -17,18 +17,11 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 		Span: span, Start: hlc.Timestamp(request.StartTimestamp), ReadTimestamp: hlc.Timestamp(request.ReadTimestamp),
 		OlderThan: hlc.Timestamp(request.OlderThan), MaxBytes: pb.MaxPageBytes,
 	}
-	state := machine.GetState()
-	view, failure := machine.acquireViewForState(state, span, query.ReadTimestamp)
+	view, failure := machine.acquireHistoryView(query)
 	if failure != nil {
 		return nil, failure
 	}
 	defer view.Release()
-	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); query.Start < threshold {
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "start_timestamp %d is below the GC threshold %d of shard %d",
-			query.Start, threshold, state.Descriptor.Id)
-		failure.Timestamp = uint64(threshold)
-		return nil, failure
-	}
 	versions, remaining, err := view.ScanHistory(query)
 	if err != nil {
 		return nil, fmt.Errorf("scan the versions up to timestamp %d: %w", query.ReadTimestamp, err)
@@ -63,4 +56,21 @@ func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombston
 	}
 	defer view.Release()
 	return view.IsWrittenBy(key, readTimestamp, commit, id)
+}
+
+// acquireHistoryView returns a view that has all versions of query.
+func (machine *Machine) acquireHistoryView(query lsm.HistoryQuery) (*lsm.View, *pb.Error) {
+	state := machine.GetState()
+	view, failure := machine.acquireViewForState(state, query.Span, query.ReadTimestamp)
+	if failure != nil {
+		return nil, failure
+	}
+	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); query.Start < threshold {
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "start_timestamp %d is below the GC threshold %d of shard %d",
+			query.Start, threshold, state.Descriptor.Id)
+		failure.Timestamp = uint64(threshold)
+		view.Release()
+		return nil, failure
+	}
+	return view, nil
 }

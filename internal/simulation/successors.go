@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/recovery"
@@ -32,7 +34,8 @@ type successorState struct {
 // readRecoveryState returns the state on the machine's disk.
 func (machine *machine) readRecoveryState() (recovery.NodeState, error) {
 	joined := recovery.History(machine.seed.GetRecoveries())
-	return recovery.ReadNodeState(machine.disk, dataDirectory, identity.Owner{ClusterID: joined.GetClusterID(clusterID), NodeID: machine.id}, joined)
+	owner := identity.Owner{ClusterID: joined.GetClusterID(identity.ClusterID(machine.cluster.founding.ClusterId)), NodeID: machine.id}
+	return recovery.ReadNodeState(machine.disk, dataDirectory, owner, joined)
 }
 
 // isInCluster reports whether the machine's last process belongs to the latest successor.
@@ -56,6 +59,8 @@ func (machine *machine) handleRecoveryRequest(request *recovery.Request) *recove
 		return machine.recovery.MakeReport()
 	case machine.process == nil || machine.process.IsPaused() || machine.process == machine.failedProcess:
 		return nil
+	case len(request.BackupAttachment) > 0:
+		return backup.ReportRepository(context.Background(), cluster.backupTuning.OpenStore, request)
 	}
 	next, isChanged := machine.recovery.HandleRequest(request, cluster.random.Uint64())
 	if !isChanged && machine.node == nil {

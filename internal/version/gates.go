@@ -20,6 +20,8 @@ const (
 	StrictClientFields Gate = 2
 	// ShardMerges lets adjacent shards merge.
 	ShardMerges Gate = 2
+	// Backups lets the cluster attach a repository, and restore one.
+	Backups Gate = 3
 	// RemovedBounds makes the erasure of a purge wait for the shard bounds inside it.
 	RemovedBounds Gate = 3
 	// ChangeFeeds lets a node poll its peers for the changes of their shards.
@@ -34,6 +36,8 @@ const (
 // The fields of a message that only gated fields refer to need no entry.
 var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
+	"tidemark.shard.v1.Command.restore":            Backups,
+	"tidemark.shard.v1.Metadata.restore":           Backups,
 	"tidemark.shard.v1.Metadata.merge":             ShardMerges,
 	"tidemark.shard.v1.Metadata.boundary":          ShardMerges,
 	"tidemark.shard.v1.Split.boundary":             ShardMerges,

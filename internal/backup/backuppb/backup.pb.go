@@ -130,10 +130,9 @@ type Segment struct {
 	// If set, this file has the receipts of all segments since the previous such file, including this one's.
 	ReceiptFile *ReceiptFile `protobuf:"bytes,3,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
 	// The receipt files that have no higher commit timestamp leave the ledger.
-	RemovedReceiptsThrough uint64 `protobuf:"fixed64,4,opt,name=removed_receipts_through,json=removedReceiptsThrough,proto3" json:"removed_receipts_through,omitempty"`
-	// The seals within resealed_spans, which are sorted and disjoint, are replaced by seals.
-	ResealedSpans []*tidemarkpb.Span      `protobuf:"bytes,5,rep,name=resealed_spans,json=resealedSpans,proto3" json:"resealed_spans,omitempty"`
-	Seals         []*tidemarkpb.NamedSeal `protobuf:"bytes,6,rep,name=seals,proto3" json:"seals,omitempty"`
+	RemovedReceiptsThrough uint64     `protobuf:"fixed64,4,opt,name=removed_receipts_through,json=removedReceiptsThrough,proto3" json:"removed_receipts_through,omitempty"`
+	RemovedRules           *SpanRules `protobuf:"bytes,5,opt,name=removed_rules,json=removedRules,proto3" json:"removed_rules,omitempty"`
+	AddedRules             *SpanRules `protobuf:"bytes,6,opt,name=added_rules,json=addedRules,proto3" json:"added_rules,omitempty"`
 	// If set, it replaces the previous one.
 	Settings *ClusterSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
 	Marks    []*PurgeMark     `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -204,16 +203,16 @@ func (x *Segment) GetRemovedReceiptsThrough() uint64 {
 	return 0
 }
 
-func (x *Segment) GetResealedSpans() []*tidemarkpb.Span {
+func (x *Segment) GetRemovedRules() *SpanRules {
 	if x != nil {
-		return x.ResealedSpans
+		return x.RemovedRules
 	}
 	return nil
 }
 
-func (x *Segment) GetSeals() []*tidemarkpb.NamedSeal {
+func (x *Segment) GetAddedRules() *SpanRules {
 	if x != nil {
-		return x.Seals
+		return x.AddedRules
 	}
 	return nil
 }
@@ -340,6 +339,59 @@ func (x *Summary) GetRequestTimestampBound() uint64 {
 	return 0
 }
 
+// SpanRules has what the shards store about spans.
+type SpanRules struct {
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	Seals         []*tidemarkpb.NamedSeal       `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
+	Policies      []*tidemarkpb.RetentionPolicy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRules) Reset() {
+	*x = SpanRules{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRules) ProtoMessage() {}
+
+func (x *SpanRules) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRules.ProtoReflect.Descriptor instead.
+func (*SpanRules) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SpanRules) GetSeals() []*tidemarkpb.NamedSeal {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *SpanRules) GetPolicies() []*tidemarkpb.RetentionPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
 type LedgerReceipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *shardpb.Receipt       `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -353,7 +405,7 @@ type LedgerReceipt struct {
 
 func (x *LedgerReceipt) Reset() {
 	*x = LedgerReceipt{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +417,7 @@ func (x *LedgerReceipt) String() string {
 func (*LedgerReceipt) ProtoMessage() {}
 
 func (x *LedgerReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +430,7 @@ func (x *LedgerReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerReceipt.ProtoReflect.Descriptor instead.
 func (*LedgerReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerReceipt) GetReceipt() *shardpb.Receipt {
@@ -413,7 +465,7 @@ type PurgeMark struct {
 
 func (x *PurgeMark) Reset() {
 	*x = PurgeMark{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +477,7 @@ func (x *PurgeMark) String() string {
 func (*PurgeMark) ProtoMessage() {}
 
 func (x *PurgeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +490,7 @@ func (x *PurgeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeMark.ProtoReflect.Descriptor instead.
 func (*PurgeMark) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeMark) GetPurgeId() string {
@@ -467,7 +519,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +531,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +544,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterSettings) GetLegalHolds() []*tidemarkpb.Hold {
@@ -519,7 +571,7 @@ type ReceiptFile struct {
 
 func (x *ReceiptFile) Reset() {
 	*x = ReceiptFile{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +583,7 @@ func (x *ReceiptFile) String() string {
 func (*ReceiptFile) ProtoMessage() {}
 
 func (x *ReceiptFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +596,7 @@ func (x *ReceiptFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptFile.ProtoReflect.Descriptor instead.
 func (*ReceiptFile) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiptFile) GetName() string {
@@ -570,7 +622,7 @@ type ReceiptList struct {
 
 func (x *ReceiptList) Reset() {
 	*x = ReceiptList{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +634,7 @@ func (x *ReceiptList) String() string {
 func (*ReceiptList) ProtoMessage() {}
 
 func (x *ReceiptList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +647,7 @@ func (x *ReceiptList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptList.ProtoReflect.Descriptor instead.
 func (*ReceiptList) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptList) GetReceipts() []*LedgerReceipt {
@@ -612,9 +664,9 @@ type Checkpoint struct {
 	Summary      *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	ReceiptFiles []*ReceiptFile         `protobuf:"bytes,3,rep,name=receipt_files,json=receiptFiles,proto3" json:"receipt_files,omitempty"`
 	// Those that are in no file.
-	Receipts []*LedgerReceipt        `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Seals    []*tidemarkpb.NamedSeal `protobuf:"bytes,5,rep,name=seals,proto3" json:"seals,omitempty"`
-	Settings *ClusterSettings        `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Receipts []*LedgerReceipt `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Rules    *SpanRules       `protobuf:"bytes,5,opt,name=rules,proto3" json:"rules,omitempty"`
+	Settings *ClusterSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// By purge ID.
 	Marks         []*PurgeMark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
 	Catalog       *Catalog     `protobuf:"bytes,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
@@ -624,7 +676,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +688,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +701,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetSequence() uint64 {
@@ -680,9 +732,9 @@ func (x *Checkpoint) GetReceipts() []*LedgerReceipt {
 	return nil
 }
 
-func (x *Checkpoint) GetSeals() []*tidemarkpb.NamedSeal {
+func (x *Checkpoint) GetRules() *SpanRules {
 	if x != nil {
-		return x.Seals
+		return x.Rules
 	}
 	return nil
 }
@@ -720,7 +772,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +784,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +797,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Catalog) GetRuns() []*Run {
@@ -775,7 +827,7 @@ type ChangeStream struct {
 
 func (x *ChangeStream) Reset() {
 	*x = ChangeStream{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +839,7 @@ func (x *ChangeStream) String() string {
 func (*ChangeStream) ProtoMessage() {}
 
 func (x *ChangeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +852,7 @@ func (x *ChangeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStream.ProtoReflect.Descriptor instead.
 func (*ChangeStream) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeStream) GetName() string {
@@ -844,7 +896,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +908,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +921,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetStream() string {
@@ -947,7 +999,7 @@ type StreamExpiry struct {
 
 func (x *StreamExpiry) Reset() {
 	*x = StreamExpiry{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1011,7 @@ func (x *StreamExpiry) String() string {
 func (*StreamExpiry) ProtoMessage() {}
 
 func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1024,7 @@ func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExpiry.ProtoReflect.Descriptor instead.
 func (*StreamExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamExpiry) GetStream() string {
@@ -1006,7 +1058,7 @@ type FileIndex struct {
 
 func (x *FileIndex) Reset() {
 	*x = FileIndex{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1070,7 @@ func (x *FileIndex) String() string {
 func (*FileIndex) ProtoMessage() {}
 
 func (x *FileIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1083,7 @@ func (x *FileIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIndex.ProtoReflect.Descriptor instead.
 func (*FileIndex) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileIndex) GetPieces() []*Piece {
@@ -1058,7 +1110,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1122,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1135,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Piece) GetSpan() *tidemarkpb.Span {
@@ -1132,19 +1184,20 @@ var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"%internal/backup/backuppb/backup.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\"d\n" +
+	"%internal/backup/backuppb/backup.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\"d\n" +
 	"\x06Marker\x12#\n" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x125\n" +
 	"\x17first_writer_cluster_id\x18\x02 \x01(\x06R\x14firstWriterClusterId\"\"\n" +
 	"\x04Head\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xff\x04\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x9b\x05\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.tidemark.backup.v1.SummaryR\asummary\x12=\n" +
 	"\breceipts\x18\x02 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\x12B\n" +
 	"\freceipt_file\x18\x03 \x01(\v2\x1f.tidemark.backup.v1.ReceiptFileR\vreceiptFile\x128\n" +
-	"\x18removed_receipts_through\x18\x04 \x01(\x06R\x16removedReceiptsThrough\x128\n" +
-	"\x0eresealed_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\rresealedSpans\x12,\n" +
-	"\x05seals\x18\x06 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12?\n" +
+	"\x18removed_receipts_through\x18\x04 \x01(\x06R\x16removedReceiptsThrough\x12B\n" +
+	"\rremoved_rules\x18\x05 \x01(\v2\x1d.tidemark.backup.v1.SpanRulesR\fremovedRules\x12>\n" +
+	"\vadded_rules\x18\x06 \x01(\v2\x1d.tidemark.backup.v1.SpanRulesR\n" +
+	"addedRules\x12?\n" +
 	"\bsettings\x18\a \x01(\v2#.tidemark.backup.v1.ClusterSettingsR\bsettings\x123\n" +
 	"\x05marks\x18\b \x03(\v2\x1d.tidemark.backup.v1.PurgeMarkR\x05marks\x12-\n" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
@@ -1157,7 +1210,10 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\bschedule\x18\x03 \x01(\v2\x1b.tidemark.v1.BackupScheduleR\bschedule\x12'\n" +
 	"\x0fexpired_through\x18\x04 \x01(\x06R\x0eexpiredThrough\x12+\n" +
 	"\x11highest_timestamp\x18\x05 \x01(\x06R\x10highestTimestamp\x126\n" +
-	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\"w\n" +
+	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\"s\n" +
+	"\tSpanRules\x12,\n" +
+	"\x05seals\x18\x01 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x128\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\"w\n" +
 	"\rLedgerReceipt\x124\n" +
 	"\areceipt\x18\x01 \x01(\v2\x1a.tidemark.shard.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\fR\x05claim\x12\x1a\n" +
@@ -1173,14 +1229,14 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x18highest_commit_timestamp\x18\x02 \x01(\x06R\x16highestCommitTimestamp\"L\n" +
 	"\vReceiptList\x12=\n" +
-	"\breceipts\x18\x01 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\"\xbf\x03\n" +
+	"\breceipts\x18\x01 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\"\xc6\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\asummary\x18\x02 \x01(\v2\x1b.tidemark.backup.v1.SummaryR\asummary\x12D\n" +
 	"\rreceipt_files\x18\x03 \x03(\v2\x1f.tidemark.backup.v1.ReceiptFileR\freceiptFiles\x12=\n" +
-	"\breceipts\x18\x04 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\x12,\n" +
-	"\x05seals\x18\x05 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12?\n" +
+	"\breceipts\x18\x04 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\x123\n" +
+	"\x05rules\x18\x05 \x01(\v2\x1d.tidemark.backup.v1.SpanRulesR\x05rules\x12?\n" +
 	"\bsettings\x18\x06 \x01(\v2#.tidemark.backup.v1.ClusterSettingsR\bsettings\x123\n" +
 	"\x05marks\x18\a \x03(\v2\x1d.tidemark.backup.v1.PurgeMarkR\x05marks\x125\n" +
 	"\acatalog\x18\b \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\x7f\n" +
@@ -1229,66 +1285,70 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
-	(*Marker)(nil),                    // 0: tidemark.backup.v1.Marker
-	(*Head)(nil),                      // 1: tidemark.backup.v1.Head
-	(*Segment)(nil),                   // 2: tidemark.backup.v1.Segment
-	(*Summary)(nil),                   // 3: tidemark.backup.v1.Summary
-	(*LedgerReceipt)(nil),             // 4: tidemark.backup.v1.LedgerReceipt
-	(*PurgeMark)(nil),                 // 5: tidemark.backup.v1.PurgeMark
-	(*ClusterSettings)(nil),           // 6: tidemark.backup.v1.ClusterSettings
-	(*ReceiptFile)(nil),               // 7: tidemark.backup.v1.ReceiptFile
-	(*ReceiptList)(nil),               // 8: tidemark.backup.v1.ReceiptList
-	(*Checkpoint)(nil),                // 9: tidemark.backup.v1.Checkpoint
-	(*Catalog)(nil),                   // 10: tidemark.backup.v1.Catalog
-	(*ChangeStream)(nil),              // 11: tidemark.backup.v1.ChangeStream
-	(*Run)(nil),                       // 12: tidemark.backup.v1.Run
-	(*StreamExpiry)(nil),              // 13: tidemark.backup.v1.StreamExpiry
-	(*FileIndex)(nil),                 // 14: tidemark.backup.v1.FileIndex
-	(*Piece)(nil),                     // 15: tidemark.backup.v1.Piece
-	(*tidemarkpb.Span)(nil),           // 16: tidemark.v1.Span
-	(*tidemarkpb.NamedSeal)(nil),      // 17: tidemark.v1.NamedSeal
-	(*tidemarkpb.BackupSchedule)(nil), // 18: tidemark.v1.BackupSchedule
-	(*shardpb.Receipt)(nil),           // 19: tidemark.shard.v1.Receipt
-	(tidemarkpb.PurgeState)(0),        // 20: tidemark.v1.PurgeState
-	(*tidemarkpb.Hold)(nil),           // 21: tidemark.v1.Hold
-	(*tidemarkpb.Row)(nil),            // 22: tidemark.v1.Row
+	(*Marker)(nil),                     // 0: tidemark.backup.v1.Marker
+	(*Head)(nil),                       // 1: tidemark.backup.v1.Head
+	(*Segment)(nil),                    // 2: tidemark.backup.v1.Segment
+	(*Summary)(nil),                    // 3: tidemark.backup.v1.Summary
+	(*SpanRules)(nil),                  // 4: tidemark.backup.v1.SpanRules
+	(*LedgerReceipt)(nil),              // 5: tidemark.backup.v1.LedgerReceipt
+	(*PurgeMark)(nil),                  // 6: tidemark.backup.v1.PurgeMark
+	(*ClusterSettings)(nil),            // 7: tidemark.backup.v1.ClusterSettings
+	(*ReceiptFile)(nil),                // 8: tidemark.backup.v1.ReceiptFile
+	(*ReceiptList)(nil),                // 9: tidemark.backup.v1.ReceiptList
+	(*Checkpoint)(nil),                 // 10: tidemark.backup.v1.Checkpoint
+	(*Catalog)(nil),                    // 11: tidemark.backup.v1.Catalog
+	(*ChangeStream)(nil),               // 12: tidemark.backup.v1.ChangeStream
+	(*Run)(nil),                        // 13: tidemark.backup.v1.Run
+	(*StreamExpiry)(nil),               // 14: tidemark.backup.v1.StreamExpiry
+	(*FileIndex)(nil),                  // 15: tidemark.backup.v1.FileIndex
+	(*Piece)(nil),                      // 16: tidemark.backup.v1.Piece
+	(*tidemarkpb.BackupSchedule)(nil),  // 17: tidemark.v1.BackupSchedule
+	(*tidemarkpb.NamedSeal)(nil),       // 18: tidemark.v1.NamedSeal
+	(*tidemarkpb.RetentionPolicy)(nil), // 19: tidemark.v1.RetentionPolicy
+	(*shardpb.Receipt)(nil),            // 20: tidemark.shard.v1.Receipt
+	(tidemarkpb.PurgeState)(0),         // 21: tidemark.v1.PurgeState
+	(*tidemarkpb.Hold)(nil),            // 22: tidemark.v1.Hold
+	(*tidemarkpb.Row)(nil),             // 23: tidemark.v1.Row
+	(*tidemarkpb.Span)(nil),            // 24: tidemark.v1.Span
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
-	4,  // 1: tidemark.backup.v1.Segment.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	7,  // 2: tidemark.backup.v1.Segment.receipt_file:type_name -> tidemark.backup.v1.ReceiptFile
-	16, // 3: tidemark.backup.v1.Segment.resealed_spans:type_name -> tidemark.v1.Span
-	17, // 4: tidemark.backup.v1.Segment.seals:type_name -> tidemark.v1.NamedSeal
-	6,  // 5: tidemark.backup.v1.Segment.settings:type_name -> tidemark.backup.v1.ClusterSettings
-	5,  // 6: tidemark.backup.v1.Segment.marks:type_name -> tidemark.backup.v1.PurgeMark
-	12, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
-	13, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
-	10, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	18, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	19, // 11: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	20, // 12: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	21, // 13: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	22, // 14: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
-	4,  // 15: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	3,  // 16: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
-	7,  // 17: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
-	4,  // 18: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	17, // 19: tidemark.backup.v1.Checkpoint.seals:type_name -> tidemark.v1.NamedSeal
-	6,  // 20: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
-	5,  // 21: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
-	10, // 22: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	12, // 23: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	11, // 24: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
-	16, // 25: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	15, // 26: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	16, // 27: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 1: tidemark.backup.v1.Segment.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	8,  // 2: tidemark.backup.v1.Segment.receipt_file:type_name -> tidemark.backup.v1.ReceiptFile
+	4,  // 3: tidemark.backup.v1.Segment.removed_rules:type_name -> tidemark.backup.v1.SpanRules
+	4,  // 4: tidemark.backup.v1.Segment.added_rules:type_name -> tidemark.backup.v1.SpanRules
+	7,  // 5: tidemark.backup.v1.Segment.settings:type_name -> tidemark.backup.v1.ClusterSettings
+	6,  // 6: tidemark.backup.v1.Segment.marks:type_name -> tidemark.backup.v1.PurgeMark
+	13, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
+	14, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
+	11, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
+	17, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	18, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	19, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	20, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	21, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	22, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	23, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	5,  // 17: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	3,  // 18: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
+	8,  // 19: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
+	5,  // 20: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	4,  // 21: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
+	7,  // 22: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
+	6,  // 23: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
+	11, // 24: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
+	13, // 25: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	12, // 26: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	24, // 27: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	16, // 28: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	24, // 29: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -1302,7 +1362,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,8 +37,12 @@ type Attachment struct {
 	// A caller increments the first. The second reaches it once the ledger has the marks that preceded that.
 	RequestedSyncCount uint64 `protobuf:"varint,6,opt,name=requested_sync_count,json=requestedSyncCount,proto3" json:"requested_sync_count,omitempty"`
 	FinishedSyncCount  uint64 `protobuf:"varint,7,opt,name=finished_sync_count,json=finishedSyncCount,proto3" json:"finished_sync_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest timestamp of a base with held history.
+	HeldThrough uint64 `protobuf:"fixed64,8,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
+	// With a schedule: change files start here, and no base that they continue is older.
+	ChangeStartTimestamp uint64 `protobuf:"fixed64,9,opt,name=change_start_timestamp,json=changeStartTimestamp,proto3" json:"change_start_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Attachment) Reset() {
@@ -120,6 +124,20 @@ func (x *Attachment) GetFinishedSyncCount() uint64 {
 	return 0
 }
 
+func (x *Attachment) GetHeldThrough() uint64 {
+	if x != nil {
+		return x.HeldThrough
+	}
+	return 0
+}
+
+func (x *Attachment) GetChangeStartTimestamp() uint64 {
+	if x != nil {
+		return x.ChangeStartTimestamp
+	}
+	return 0
+}
+
 // RestorePart lists the files that hold the rows of span at timestamp.
 type RestorePart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -189,11 +207,310 @@ func (x *RestorePart) GetChanges() []*Run {
 	return nil
 }
 
+// RestoreRecord is the directory's setting that describes the cluster's last restore.
+type RestoreRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Higher than that of any earlier restore.
+	Id           uint64              `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	RepositoryId uint64              `protobuf:"fixed64,2,opt,name=repository_id,json=repositoryId,proto3" json:"repository_id,omitempty"`
+	Restore      *tidemarkpb.Restore `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	// These are set from RESTORE_STATE_COPYING_LEDGER on. The restore applies the receipts that the ledger had at ledger_sequence.
+	LedgerSequence uint64 `protobuf:"varint,4,opt,name=ledger_sequence,json=ledgerSequence,proto3" json:"ledger_sequence,omitempty"`
+	// Exceeds every timestamp of the repository.
+	Timestamp             uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	RequestTimestampBound uint64 `protobuf:"fixed64,6,opt,name=request_timestamp_bound,json=requestTimestampBound,proto3" json:"request_timestamp_bound,omitempty"`
+	// The progress of the current state. It may omit finished work.
+	FinishedSpans []*tidemarkpb.Span `protobuf:"bytes,7,rep,name=finished_spans,json=finishedSpans,proto3" json:"finished_spans,omitempty"`
+	// What has started it, with the chosen timestamp and without the fence.
+	Request       *tidemarkpb.RestoreClusterRequest `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
+	FenceToken    uint64                            `protobuf:"fixed64,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecord) Reset() {
+	*x = RestoreRecord{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecord) ProtoMessage() {}
+
+func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
+func (*RestoreRecord) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestoreRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetRepositoryId() uint64 {
+	if x != nil {
+		return x.RepositoryId
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetRestore() *tidemarkpb.Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetLedgerSequence() uint64 {
+	if x != nil {
+		return x.LedgerSequence
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetRequestTimestampBound() uint64 {
+	if x != nil {
+		return x.RequestTimestampBound
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetFinishedSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.FinishedSpans
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetRequest() *tidemarkpb.RestoreClusterRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetFenceToken() uint64 {
+	if x != nil {
+		return x.FenceToken
+	}
+	return 0
+}
+
+// WorkRequest asks a node to open a repository, and for at most one operation on it.
+type WorkRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Url          string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	RepositoryId uint64                 `protobuf:"fixed64,2,opt,name=repository_id,json=repositoryId,proto3" json:"repository_id,omitempty"`
+	// Write a run for the first keys of this one, from the local replica.
+	WriteBase *Run `protobuf:"bytes,3,opt,name=write_base,json=writeBase,proto3" json:"write_base,omitempty"`
+	// Read and check the files of this run, or this receipt file.
+	VerifyFiles    *Run   `protobuf:"bytes,4,opt,name=verify_files,json=verifyFiles,proto3" json:"verify_files,omitempty"`
+	VerifyReceipts string `protobuf:"bytes,5,opt,name=verify_receipts,json=verifyReceipts,proto3" json:"verify_receipts,omitempty"`
+	// Store the receipts of this file.
+	RestoreReceipts string `protobuf:"bytes,6,opt,name=restore_receipts,json=restoreReceipts,proto3" json:"restore_receipts,omitempty"`
+	// Return the first key that has a row after the restore.
+	FindFirstKey *RestorePart `protobuf:"bytes,7,opt,name=find_first_key,json=findFirstKey,proto3" json:"find_first_key,omitempty"`
+	// Restore the first keys of this part.
+	RestoreRows *RestorePart `protobuf:"bytes,8,opt,name=restore_rows,json=restoreRows,proto3" json:"restore_rows,omitempty"`
+	// For the last three, without progress and stale spans.
+	Record *RestoreRecord `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
+	// For the last two: the timestamp of the part's holds, or zero.
+	HoldTimestamp uint64 `protobuf:"fixed64,10,opt,name=hold_timestamp,json=holdTimestamp,proto3" json:"hold_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkRequest) Reset() {
+	*x = WorkRequest{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkRequest) ProtoMessage() {}
+
+func (x *WorkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
+func (*WorkRequest) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WorkRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *WorkRequest) GetRepositoryId() uint64 {
+	if x != nil {
+		return x.RepositoryId
+	}
+	return 0
+}
+
+func (x *WorkRequest) GetWriteBase() *Run {
+	if x != nil {
+		return x.WriteBase
+	}
+	return nil
+}
+
+func (x *WorkRequest) GetVerifyFiles() *Run {
+	if x != nil {
+		return x.VerifyFiles
+	}
+	return nil
+}
+
+func (x *WorkRequest) GetVerifyReceipts() string {
+	if x != nil {
+		return x.VerifyReceipts
+	}
+	return ""
+}
+
+func (x *WorkRequest) GetRestoreReceipts() string {
+	if x != nil {
+		return x.RestoreReceipts
+	}
+	return ""
+}
+
+func (x *WorkRequest) GetFindFirstKey() *RestorePart {
+	if x != nil {
+		return x.FindFirstKey
+	}
+	return nil
+}
+
+func (x *WorkRequest) GetRestoreRows() *RestorePart {
+	if x != nil {
+		return x.RestoreRows
+	}
+	return nil
+}
+
+func (x *WorkRequest) GetRecord() *RestoreRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *WorkRequest) GetHoldTimestamp() uint64 {
+	if x != nil {
+		return x.HoldTimestamp
+	}
+	return 0
+}
+
+type WorkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The keys that were written or restored, with their sizes.
+	Run           *Run   `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	FirstKey      []byte `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkResponse) Reset() {
+	*x = WorkResponse{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkResponse) ProtoMessage() {}
+
+func (x *WorkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
+func (*WorkResponse) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WorkResponse) GetError() *tidemarkpb.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *WorkResponse) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *WorkResponse) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
 var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\n" +
-	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\xaf\x02\n" +
+	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\x88\x03\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
@@ -202,12 +519,42 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\v2\x19.tidemark.v1.BackupStatusR\x06status\x12;\n" +
 	"\acleared\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\acleared\x120\n" +
 	"\x14requested_sync_count\x18\x06 \x01(\x04R\x12requestedSyncCount\x12.\n" +
-	"\x13finished_sync_count\x18\a \x01(\x04R\x11finishedSyncCount\"\xb2\x01\n" +
+	"\x13finished_sync_count\x18\a \x01(\x04R\x11finishedSyncCount\x12!\n" +
+	"\fheld_through\x18\b \x01(\x06R\vheldThrough\x124\n" +
+	"\x16change_start_timestamp\x18\t \x01(\x06R\x14changeStartTimestamp\"\xb2\x01\n" +
 	"\vRestorePart\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achangesB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
+	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\x8c\x03\n" +
+	"\rRestoreRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
+	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
+	"\arestore\x18\x03 \x01(\v2\x14.tidemark.v1.RestoreR\arestore\x12'\n" +
+	"\x0fledger_sequence\x18\x04 \x01(\x04R\x0eledgerSequence\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x126\n" +
+	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\x128\n" +
+	"\x0efinished_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\rfinishedSpans\x12<\n" +
+	"\arequest\x18\b \x01(\v2\".tidemark.v1.RestoreClusterRequestR\arequest\x12\x1f\n" +
+	"\vfence_token\x18\t \x01(\x06R\n" +
+	"fenceToken\"\xf9\x03\n" +
+	"\vWorkRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
+	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
+	"\n" +
+	"write_base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\twriteBase\x12:\n" +
+	"\fverify_files\x18\x04 \x01(\v2\x17.tidemark.backup.v1.RunR\vverifyFiles\x12'\n" +
+	"\x0fverify_receipts\x18\x05 \x01(\tR\x0everifyReceipts\x12)\n" +
+	"\x10restore_receipts\x18\x06 \x01(\tR\x0frestoreReceipts\x12E\n" +
+	"\x0efind_first_key\x18\a \x01(\v2\x1f.tidemark.backup.v1.RestorePartR\ffindFirstKey\x12B\n" +
+	"\frestore_rows\x18\b \x01(\v2\x1f.tidemark.backup.v1.RestorePartR\vrestoreRows\x129\n" +
+	"\x06record\x18\t \x01(\v2!.tidemark.backup.v1.RestoreRecordR\x06record\x12%\n" +
+	"\x0ehold_timestamp\x18\n" +
+	" \x01(\x06R\rholdTimestamp\"\x80\x01\n" +
+	"\fWorkResponse\x12(\n" +
+	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12)\n" +
+	"\x03run\x18\x02 \x01(\v2\x17.tidemark.backup.v1.RunR\x03run\x12\x1b\n" +
+	"\tfirst_key\x18\x03 \x01(\fR\bfirstKeyB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_work_proto_rawDescOnce sync.Once
@@ -221,26 +568,42 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
-	(*Attachment)(nil),              // 0: tidemark.backup.v1.Attachment
-	(*RestorePart)(nil),             // 1: tidemark.backup.v1.RestorePart
-	(*tidemarkpb.BackupStatus)(nil), // 2: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),  // 3: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),         // 4: tidemark.v1.Span
-	(*Run)(nil),                     // 5: tidemark.backup.v1.Run
+	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
+	(*RestorePart)(nil),                      // 1: tidemark.backup.v1.RestorePart
+	(*RestoreRecord)(nil),                    // 2: tidemark.backup.v1.RestoreRecord
+	(*WorkRequest)(nil),                      // 3: tidemark.backup.v1.WorkRequest
+	(*WorkResponse)(nil),                     // 4: tidemark.backup.v1.WorkResponse
+	(*tidemarkpb.BackupStatus)(nil),          // 5: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 6: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 7: tidemark.v1.Span
+	(*Run)(nil),                              // 8: tidemark.backup.v1.Run
+	(*tidemarkpb.Restore)(nil),               // 9: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 10: tidemark.v1.RestoreClusterRequest
+	(*tidemarkpb.Error)(nil),                 // 11: tidemark.v1.Error
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	2, // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	3, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
-	4, // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	5, // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	5, // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	6,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	7,  // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	8,  // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	8,  // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	9,  // 5: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	7,  // 6: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	10, // 7: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	8,  // 8: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	8,  // 9: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	1,  // 10: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
+	1,  // 11: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
+	2,  // 12: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
+	11, // 13: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	8,  // 14: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -255,7 +618,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

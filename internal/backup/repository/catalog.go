@@ -22,9 +22,9 @@ func (ledger *Ledger) AddChangeFiles(activeSince hlc.Timestamp) (damage, err err
 	for _, stream := range catalog.ChangeStreams {
 		known[Stream(stream.Name)] = stream
 	}
-	streams, err := ledger.ListStreams()
+	streams, err := ledger.listStreams(changeDirectory)
 	streams = slices.DeleteFunc(streams, func(stream Stream) bool {
-		return stream.IsBase() || stream.GetWriterID() != ledger.State.Summary.WriterClusterId ||
+		return stream.GetWriterID() != ledger.State.Summary.WriterClusterId ||
 			known[stream] != nil && known[stream].EndTimestamp < uint64(activeSince)
 	})
 	namesByStream := make([][]FileName, len(streams))

@@ -95,3 +95,11 @@ func (region *Region) FindPeriod(writerID, timestamp uint64) (_ Period, isFound 
 	}
 	return Period{}, false
 }
+
+// GetChangeEnd returns the highest timestamp of the region's change files, or zero.
+func (region *Region) GetChangeEnd() (end uint64) {
+	for _, run := range region.changes {
+		end = max(end, run.EndTimestamp)
+	}
+	return end
+}

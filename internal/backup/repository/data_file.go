@@ -32,7 +32,7 @@ func (builder *FileBuilder) Reset() {
 }
 
 // AddRecord copies record into the unfinished piece. A piece of changes may have any order, and repetitions. A piece of a base has
-// its range deletes first, and then its versions by key and newest first.
+// its versions by key and newest first.
 func (builder *FileBuilder) AddRecord(record *rowblock.Record) {
 	builder.block = rowblock.AppendRecord(builder.block, record)
 	if len(builder.block) >= blockBytes {
@@ -96,7 +96,7 @@ func (repository *Repository) OpenDataFile(name FileName, needsAllPieces bool) (
 	return &DataFile{Name: name, Pieces: index.Pieces, repository: repository, prefix: prefix, payloadOffset: payloadOffset}, err
 }
 
-// ReadPiece returns the verified blocks of piece, for CutBlock.
+// ReadPiece returns the verified blocks of piece, for VisitRecords.
 func (file *DataFile) ReadPiece(piece *backuppb.Piece) (blocks []byte, err error) {
 	offset, byteCount := file.payloadOffset+int(piece.Offset), int(piece.ByteCount)
 	if offset+byteCount <= len(file.prefix) {
@@ -114,4 +114,18 @@ func (file *DataFile) ReadPiece(piece *backuppb.Piece) (blocks []byte, err error
 // VisitRecords passes the records in the result of ReadPiece to visit, which must not retain their keys and values.
 func VisitRecords(blocks []byte, visit func(*rowblock.Record)) error {
 	return visitBlocks(blocks, func(block []byte) error { return rowblock.VisitRecords(block, visit) })
+}
+
+// VerifyFiles reads and decodes the whole of each file of run.
+func (repository *Repository) VerifyFiles(run *backuppb.Run) error {
+	names, err := repository.FindFiles(Stream(run.Stream), run.FirstSequence, run.LastSequence)
+	for index := 0; index < len(names) && err == nil; index++ {
+		var file *DataFile
+		file, err = repository.OpenDataFile(names[index], true)
+		for _, piece := range file.Pieces {
+			blocks, readError := file.ReadPiece(piece)
+			err = cmp.Or(err, readError, VisitRecords(blocks, func(*rowblock.Record) {}))
+		}
+	}
+	return err
 }

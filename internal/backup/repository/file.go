@@ -40,7 +40,7 @@ func appendBlock(data, block []byte) ([]byte, error) {
 func visitBlocks(data []byte, visit func(block []byte) error) (err error) {
 	var block []byte
 	for len(data) > 0 && err == nil {
-		block, data, err = CutBlock(data, block)
+		block, data, err = cutBlock(data, block)
 		if err == nil {
 			err = visit(block)
 		}
@@ -48,8 +48,8 @@ func visitBlocks(data []byte, visit func(block []byte) error) (err error) {
 	return err
 }
 
-// CutBlock decompresses the first block of data, which is not empty. The block may use the memory of buffer.
-func CutBlock(data, buffer []byte) (block, remaining []byte, err error) {
+// cutBlock decompresses the first block of data, which is not empty. The block may use the memory of buffer.
+func cutBlock(data, buffer []byte) (block, remaining []byte, err error) {
 	if len(data) < 4 || int(binary.LittleEndian.Uint32(data)) > len(data)-4 {
 		return nil, nil, errors.New("the last block is incomplete")
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -14,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/shard/sealset"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // maxUnfiledBytes is the size at which the receipts of recent segments move to a file.
@@ -26,15 +25,23 @@ var ErrConflict = errors.New("another writer has changed the ledger")
 // Ledger is the result of a repository's segments up to one sequence. Its methods must not overlap.
 type Ledger struct {
 	*Repository
-	// State has no seals. Its messages are immutable.
+	// State has no rules. Its messages are immutable.
 	State *backuppb.Checkpoint
-	Seals *sealset.Set
+	rules shard.SpanRules
 	// checkpointSequence is that of the newest known checkpoint, or zero.
 	checkpointSequence uint64
 }
 
 // LoadLedger returns a ledger that includes every append that succeeded before the call.
 func (repository *Repository) LoadLedger() (*Ledger, error) {
+	ledger, err := repository.attemptLoad()
+	for attemptCount := 1; attemptCount < 3 && errors.Is(err, ErrConflict); attemptCount++ {
+		ledger, err = repository.attemptLoad()
+	}
+	return ledger, err
+}
+
+func (repository *Repository) attemptLoad() (*Ledger, error) {
 	head := new(backuppb.Head)
 	headError := repository.readMessage(headName, head)
 	if headError != nil && !errors.Is(headError, fs.ErrNotExist) {
@@ -75,7 +82,7 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 		if err := ledger.readMessage(path.Join(checkpointDirectory, formatSequence(ledger.checkpointSequence)), ledger.State); err != nil {
 			return err
 		}
-		ledger.Seals, ledger.State.Seals = AddSeals(nil, ledger.State.Seals), nil
+		ledger.rules, ledger.State.Rules = changeRules(ledger.rules, nil, ledger.State.Rules), nil
 	}
 	for {
 		segment := new(backuppb.Segment)
@@ -98,7 +105,7 @@ func (ledger *Ledger) applySegment(segment *backuppb.Segment) {
 	state.ReceiptFiles = slices.DeleteFunc(state.ReceiptFiles, func(file *backuppb.ReceiptFile) bool {
 		return file.HighestCommitTimestamp <= segment.RemovedReceiptsThrough
 	})
-	ledger.Seals = AddSeals(ledger.Seals.RemoveSpans(pb.ConvertSpans(segment.ResealedSpans)), segment.Seals)
+	ledger.rules = changeRules(ledger.rules, segment.RemovedRules, segment.AddedRules)
 	state.Settings, state.Catalog = cmp.Or(segment.Settings, state.Settings), cmp.Or(segment.Catalog, state.Catalog)
 	for _, mark := range segment.Marks {
 		index, isFound := ledger.findMarkIndex(mark.PurgeId)
@@ -124,28 +131,6 @@ func (ledger *Ledger) GetMarkedState(purgeID string) pb.PurgeState {
 		return ledger.State.Marks[index].State
 	}
 	return 0
-}
-
-// AddSeals returns the union of set and seals.
-func AddSeals(set *sealset.Set, seals []*pb.NamedSeal) *sealset.Set {
-	spansByName := map[string][]keyspan.Span{}
-	for _, seal := range seals {
-		spansByName[seal.Name] = append(spansByName[seal.Name], seal.Span.GetKeySpan())
-	}
-	for _, name := range slices.Sorted(maps.Keys(spansByName)) {
-		set = set.AddSpans(keyspan.Merge(spansByName[name]), name, 1)
-	}
-	return set
-}
-
-// ListSeals returns the seals of set in span, in the form of pb.MergeNamedSeals.
-func ListSeals(set *sealset.Set, span keyspan.Span) (seals []*pb.NamedSeal) {
-	for seal := range set.ListSeals(span) {
-		for _, name := range seal.ListNames() {
-			seals = append(seals, &pb.NamedSeal{Name: name, Span: pb.NewSpan(seal.Span)})
-		}
-	}
-	return pb.MergeNamedSeals(seals)
 }
 
 // AppendSegment makes segment the next one, unless another writer has appended since the ledger was loaded. nonce is random.
@@ -193,9 +178,9 @@ func (ledger *Ledger) AppendSegment(segment *backuppb.Segment, nonce, checkpoint
 
 func (ledger *Ledger) writeCheckpoint() error {
 	state := ledger.State
-	state.Seals = ListSeals(ledger.Seals, keyspan.Span{})
+	state.Rules = ledger.ListRules(keyspan.Span{})
 	err := ledger.writeMessage(path.Join(checkpointDirectory, formatSequence(state.Sequence)), state, ledger.store.ReplaceFile)
-	state.Seals, ledger.checkpointSequence = nil, state.Sequence
+	state.Rules, ledger.checkpointSequence = nil, state.Sequence
 	if err != nil {
 		return err
 	}

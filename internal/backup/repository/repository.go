@@ -37,6 +37,15 @@ func Open(store objectstore.Store) (*Repository, error) {
 	return repository, repository.readMessage(markerName, repository.marker)
 }
 
+// OpenWithID is Open for a repository that must have repositoryID, unless that is zero.
+func OpenWithID(store objectstore.Store, repositoryID uint64) (*Repository, error) {
+	opened, err := Open(store)
+	if err == nil && repositoryID != 0 && opened.GetID() != repositoryID {
+		err = fmt.Errorf("%w: it has the ID %x, expected %x", ErrInvalid, opened.GetID(), repositoryID)
+	}
+	return opened, err
+}
+
 // Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer.
 func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, error) {
 	names, err := store.ListDirectory("", "", objectstore.Unlimited)

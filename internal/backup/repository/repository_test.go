@@ -184,7 +184,7 @@ func TestBasesExpireByTheirEndAndChangesByTheirStart(t *testing.T) {
 		require.NoError(t, writer.RemoveExpiredFiles(expired))
 		require.Equal(t, step.expectedLowest, expired.LowestRemaining)
 		require.Equal(t, step.expectedPeriods, writer.describePeriods())
-		require.Equal(t, step.expectedFileCount, strings.Count(fmt.Sprint(slices.Collect(maps.Keys(writer.memory.Files))), "data/"))
+		require.Equal(t, step.expectedFileCount, strings.Count(fmt.Sprint(slices.Collect(maps.Keys(writer.memory.Files))), "s/0000000000000"))
 	}
 }
 

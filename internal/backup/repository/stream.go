@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path"
@@ -13,10 +14,10 @@ import (
 )
 
 const (
-	dataDirectory              = "data"
-	baseSuffix, changesSuffix  = "-base", "-changes"
-	hexDigitCount              = 16
-	fileNameLength, pageLength = sequenceDigitCount + 1 + hexDigitCount, 1000
+	baseDirectory, changeDirectory = "bases", "changes"
+	baseSuffix, changesSuffix      = "-base", "-changes"
+	hexDigitCount                  = 16
+	fileNameLength, pageLength     = sequenceDigitCount + 1 + hexDigitCount, 1000
 )
 
 // Stream names a directory of data files, which one process writes in order. Their sequences start at 1. Their timestamps
@@ -48,7 +49,12 @@ func (stream Stream) GetWriterID() uint64 { return parseHex(string(stream), hexD
 // IsBase reports whether the stream holds a base instead of changes.
 func (stream Stream) IsBase() bool { return strings.HasSuffix(string(stream), baseSuffix) }
 
-func (stream Stream) getPath() string { return path.Join(dataDirectory, string(stream)) }
+func (stream Stream) getPath() string {
+	if stream.IsBase() {
+		return path.Join(baseDirectory, string(stream))
+	}
+	return path.Join(changeDirectory, string(stream))
+}
 
 // FileName identifies a data file.
 type FileName struct {
@@ -67,9 +73,15 @@ func parseFileName(stream Stream, name string) FileName {
 	return FileName{stream, parseSequence(name), hlc.Timestamp(parseHex(name, sequenceDigitCount+1))}
 }
 
-// ListStreams returns all streams, published or not, by timestamp.
-func (repository *Repository) ListStreams() (streams []Stream, _ error) {
-	names, err := repository.store.ListDirectory(dataDirectory, "", objectstore.Unlimited)
+// ListStreams returns all streams, published or not.
+func (repository *Repository) ListStreams() ([]Stream, error) {
+	bases, baseError := repository.listStreams(baseDirectory)
+	changes, err := repository.listStreams(changeDirectory)
+	return append(bases, changes...), cmp.Or(baseError, err)
+}
+
+func (repository *Repository) listStreams(directory string) (streams []Stream, _ error) {
+	names, err := repository.store.ListDirectory(directory, "", objectstore.Unlimited)
 	for _, name := range names {
 		if stream := Stream(name); stream.GetTimestamp() != 0 && (stream.IsBase() || strings.HasSuffix(name, changesSuffix)) {
 			streams = append(streams, stream)

@@ -82,6 +82,10 @@ type ShardRequest struct {
 	LogRequestPolicy *shardpb.RequestPolicy `protobuf:"bytes,80,opt,name=log_request_policy,json=logRequestPolicy,proto3" json:"log_request_policy,omitempty"`
 	// Return the shard's request policy, with its requested GC threshold as the timestamp.
 	ReadRequestPolicy bool `protobuf:"varint,81,opt,name=read_request_policy,json=readRequestPolicy,proto3" json:"read_request_policy,omitempty"`
+	// Reach check_receipts_through, and also return a ShardSurvey.
+	Survey bool `protobuf:"varint,100,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Log this command.
+	Restore *shardpb.Restore `protobuf:"bytes,101,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Return the first retention policies that overlap the query's span, which starts at key.
 	ListRetention *RetentionQuery `protobuf:"bytes,170,opt,name=list_retention,json=listRetention,proto3" json:"list_retention,omitempty"`
 	// Fail if this change of retention would. Otherwise report whether it shortens the retention of a key of the shard.
@@ -332,6 +336,20 @@ func (x *ShardRequest) GetReadRequestPolicy() bool {
 		return x.ReadRequestPolicy
 	}
 	return false
+}
+
+func (x *ShardRequest) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
+}
+
+func (x *ShardRequest) GetRestore() *shardpb.Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 func (x *ShardRequest) GetListRetention() *RetentionQuery {
@@ -814,6 +832,7 @@ type ShardResponse struct {
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
+	Survey        *ShardSurvey             `protobuf:"bytes,100,opt,name=survey,proto3" json:"survey,omitempty"`
 	// For list_retention. If has_more_policies is set, the shard has further ones.
 	Policies        []*tidemarkpb.RetentionPolicy `protobuf:"bytes,170,rep,name=policies,proto3" json:"policies,omitempty"`
 	HasMorePolicies bool                          `protobuf:"varint,171,opt,name=has_more_policies,json=hasMorePolicies,proto3" json:"has_more_policies,omitempty"`
@@ -957,6 +976,13 @@ func (x *ShardResponse) GetRequestPolicy() *shardpb.RequestPolicy {
 	return nil
 }
 
+func (x *ShardResponse) GetSurvey() *ShardSurvey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
 func (x *ShardResponse) GetPolicies() []*tidemarkpb.RetentionPolicy {
 	if x != nil {
 		return x.Policies
@@ -978,6 +1004,77 @@ func (x *ShardResponse) GetRetentionEffect() *RetentionEffect {
 	return nil
 }
 
+// ShardSurvey is what a backup's ledger needs to know about a shard.
+type ShardSurvey struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	HighestTimestamp uint64                 `protobuf:"fixed64,1,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
+	// Exceeds the timestamp of every accepted request ID.
+	RequestTimestampBound uint64 `protobuf:"fixed64,2,opt,name=request_timestamp_bound,json=requestTimestampBound,proto3" json:"request_timestamp_bound,omitempty"`
+	// Changes with the seals and the retention policies. Zero if there are none.
+	RuleChecksum      uint64 `protobuf:"fixed64,3,opt,name=rule_checksum,json=ruleChecksum,proto3" json:"rule_checksum,omitempty"`
+	HasDeletesOrRules bool   `protobuf:"varint,4,opt,name=has_deletes_or_rules,json=hasDeletesOrRules,proto3" json:"has_deletes_or_rules,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ShardSurvey) Reset() {
+	*x = ShardSurvey{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSurvey) ProtoMessage() {}
+
+func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
+func (*ShardSurvey) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShardSurvey) GetHighestTimestamp() uint64 {
+	if x != nil {
+		return x.HighestTimestamp
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetRequestTimestampBound() uint64 {
+	if x != nil {
+		return x.RequestTimestampBound
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetRuleChecksum() uint64 {
+	if x != nil {
+		return x.RuleChecksum
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetHasDeletesOrRules() bool {
+	if x != nil {
+		return x.HasDeletesOrRules
+	}
+	return false
+}
+
 type CommittedWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -988,7 +1085,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1097,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1110,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -1042,7 +1139,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1151,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1164,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -1094,7 +1191,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1203,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1216,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -1147,7 +1244,7 @@ type FloorRequest struct {
 
 func (x *FloorRequest) Reset() {
 	*x = FloorRequest{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1256,7 @@ func (x *FloorRequest) String() string {
 func (*FloorRequest) ProtoMessage() {}
 
 func (x *FloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1269,7 @@ func (x *FloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorRequest.ProtoReflect.Descriptor instead.
 func (*FloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FloorRequest) GetFloor() uint64 {
@@ -1225,7 +1322,7 @@ type FloorResponse struct {
 
 func (x *FloorResponse) Reset() {
 	*x = FloorResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1334,7 @@ func (x *FloorResponse) String() string {
 func (*FloorResponse) ProtoMessage() {}
 
 func (x *FloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1347,7 @@ func (x *FloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorResponse.ProtoReflect.Descriptor instead.
 func (*FloorResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorResponse) GetChecksums() []uint64 {
@@ -1293,7 +1390,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1402,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1415,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -1346,7 +1443,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x81\x0e\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xcf\x0e\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1382,7 +1479,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12,\n" +
 	"\x04load\x18Z \x01(\v2\x18.tidemark.v1.LoadRequestR\x04load\x12N\n" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
-	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12O\n" +
+	"\x13read_request_policy\x18Q \x01(\bR\x11readRequestPolicy\x12\x16\n" +
+	"\x06survey\x18d \x01(\bR\x06survey\x124\n" +
+	"\arestore\x18e \x01(\v2\x1a.tidemark.shard.v1.RestoreR\arestore\x12O\n" +
 	"\x0elist_retention\x18\xaa\x01 \x01(\v2'.tidemark.coordinator.v1.RetentionQueryR\rlistRetention\x12A\n" +
 	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
@@ -1416,7 +1515,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x98\a\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xd6\a\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1434,10 +1533,16 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12-\n" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
-	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x129\n" +
+	"\x0erequest_policy\x18Q \x01(\v2 .tidemark.shard.v1.RequestPolicyR\rrequestPolicy\x12<\n" +
+	"\x06survey\x18d \x01(\v2$.tidemark.coordinator.v1.ShardSurveyR\x06survey\x129\n" +
 	"\bpolicies\x18\xaa\x01 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12+\n" +
 	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
-	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffectJ\x04\b\x14\x10\x15J\x04\bF\x10G\"c\n" +
+	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffectJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xc8\x01\n" +
+	"\vShardSurvey\x12+\n" +
+	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
+	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
+	"\rrule_checksum\x18\x03 \x01(\x06R\fruleChecksum\x12/\n" +
+	"\x14has_deletes_or_rules\x18\x04 \x01(\bR\x11hasDeletesOrRules\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
@@ -1476,7 +1581,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
@@ -1487,76 +1592,80 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*SealPriority)(nil),                    // 6: tidemark.coordinator.v1.SealPriority
 	(*Relay)(nil),                           // 7: tidemark.coordinator.v1.Relay
 	(*ShardResponse)(nil),                   // 8: tidemark.coordinator.v1.ShardResponse
-	(*CommittedWrite)(nil),                  // 9: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 10: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 11: tidemark.coordinator.v1.VoterResponses
-	(*FloorRequest)(nil),                    // 12: tidemark.coordinator.v1.FloorRequest
-	(*FloorResponse)(nil),                   // 13: tidemark.coordinator.v1.FloorResponse
-	(*Probe)(nil),                           // 14: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 15: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 16: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 17: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 18: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 19: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 20: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 21: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 22: tidemark.shard.v1.RequestPolicy
-	(*tidemarkpb.SealChange)(nil),           // 23: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 24: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 25: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 26: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 27: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 28: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 29: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 30: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 31: tidemark.v1.RetentionPolicy
+	(*ShardSurvey)(nil),                     // 9: tidemark.coordinator.v1.ShardSurvey
+	(*CommittedWrite)(nil),                  // 10: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 11: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 12: tidemark.coordinator.v1.VoterResponses
+	(*FloorRequest)(nil),                    // 13: tidemark.coordinator.v1.FloorRequest
+	(*FloorResponse)(nil),                   // 14: tidemark.coordinator.v1.FloorResponse
+	(*Probe)(nil),                           // 15: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 16: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 17: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 18: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 19: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 20: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 21: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 22: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 23: tidemark.shard.v1.RequestPolicy
+	(*shardpb.Restore)(nil),                 // 24: tidemark.shard.v1.Restore
+	(*tidemarkpb.SealChange)(nil),           // 25: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 26: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 27: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 28: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 29: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 30: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 31: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 32: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 33: tidemark.v1.RetentionPolicy
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	15, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	16, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	16, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	17, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
 	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
-	17, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	18, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	5,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	4,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	18, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	19, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	19, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	20, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
 	6,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
 	6,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	20, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
-	9,  // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	21, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	22, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	2,  // 14: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
-	23, // 15: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
-	7,  // 16: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	18, // 17: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
-	18, // 18: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
-	18, // 19: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
-	18, // 20: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	17, // 21: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	23, // 22: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	18, // 23: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	24, // 24: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	25, // 25: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	26, // 26: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	27, // 27: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	28, // 28: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	29, // 29: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	20, // 30: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	30, // 31: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	22, // 32: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	31, // 33: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	3,  // 34: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	17, // 35: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 36: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	8,  // 37: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	18, // 38: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	25, // 39: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	10, // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	22, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	23, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	24, // 14: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
+	2,  // 15: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
+	25, // 16: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
+	7,  // 17: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	19, // 18: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	19, // 19: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	19, // 20: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	19, // 21: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	18, // 22: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	25, // 23: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	19, // 24: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	26, // 25: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	27, // 26: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	28, // 27: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	29, // 28: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	30, // 29: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	31, // 30: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	21, // 31: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	32, // 32: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	23, // 33: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	9,  // 34: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	33, // 35: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	3,  // 36: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	18, // 37: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 38: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	8,  // 39: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	19, // 40: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	27, // 41: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -1570,7 +1679,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

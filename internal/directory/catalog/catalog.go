@@ -134,8 +134,13 @@ func (catalog *Catalog) IsRecoveryUnfinished(recoveries recovery.History) bool {
 	return int(catalog.GetCluster().GetFinishedRecoveryCount()) < len(recoveries)
 }
 
+// BackupSetting names the setting with the cluster's backup repository.
+const BackupSetting = "backup"
+
 // DescribeRecords adds the next IDs, the nodes that are not removed and all descriptors to report.
 func (catalog *Catalog) DescribeRecords(report *recovery.Report) {
+	attachment := catalog.Get(GetSettingKey(BackupSetting))
+	report.BackupAttachment, report.BackupSequence = attachment.GetSetting().GetValue(), attachment.GetSequence()
 	report.NextNodeId, report.NextShardId = catalog.GetCluster().GetNextNodeId(), catalog.GetCluster().GetNextShardId()
 	for _, node := range catalog.ListNodes() {
 		if !IsRemoved(node) {

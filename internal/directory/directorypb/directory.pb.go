@@ -2479,6 +2479,8 @@ type ServiceRequest struct {
 	ReadNodeId         uint32 `protobuf:"varint,30,opt,name=read_node_id,json=readNodeId,proto3" json:"read_node_id,omitempty"`
 	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
 	FinishRecovery     bool   `protobuf:"varint,45,opt,name=finish_recovery,json=finishRecovery,proto3" json:"finish_recovery,omitempty"`
+	// Limit the cluster's watermarks to this timestamp.
+	LowerWatermarks uint64 `protobuf:"fixed64,100,opt,name=lower_watermarks,json=lowerWatermarks,proto3" json:"lower_watermarks,omitempty"`
 	// Only confirm the records with a write.
 	ReadSequence bool `protobuf:"varint,40,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// Fences the other field. With read_setting it is only checked, and alone it is only recorded.
@@ -2620,6 +2622,13 @@ func (x *ServiceRequest) GetFinishRecovery() bool {
 		return x.FinishRecovery
 	}
 	return false
+}
+
+func (x *ServiceRequest) GetLowerWatermarks() uint64 {
+	if x != nil {
+		return x.LowerWatermarks
+	}
+	return 0
 }
 
 func (x *ServiceRequest) GetReadSequence() bool {
@@ -3474,7 +3483,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b\b\x10\tJ\x04\b(\x10)\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xe1\x06\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x8c\a\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -3494,7 +3503,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fread_node_id\x18\x1e \x01(\rR\n" +
 	"readNodeId\x120\n" +
 	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12'\n" +
-	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12#\n" +
+	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12)\n" +
+	"\x10lower_watermarks\x18d \x01(\x06R\x0flowerWatermarks\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
 	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\xf1\x05\n" +
 	"\x0fServiceResponse\x12(\n" +

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -14,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
-// The cluster's watermarks never decrease. A node that reports lower ones, as after its disk was
+// Only a restore lowers the cluster's watermarks. A node that reports lower ones, as after its disk was
 // restored, has regressed. Its record says so from before the report is answered, whatever becomes of
 // the node or the service, until a round that began later shows that no node has such files.
 
@@ -24,6 +25,16 @@ const (
 	maxWatermarkBytes       = 768 << 10
 	maxEndedRegressionCount = 32
 )
+
+// lowerWatermarks skips a round, so that no result depends on an earlier report.
+func (service *Service) lowerWatermarks(timestamp uint64, respond func(*directorypb.ServiceResponse)) {
+	limit := watermark.Map{Base: hlc.Timestamp(timestamp)}
+	service.erasureRound, service.roundWatermarks = service.erasureRound+2, watermark.ComputeMin(service.roundWatermarks, limit)
+	service.writeErasure(func(transaction *transaction) {
+		cluster := transaction.editCluster()
+		cluster.SetWatermarkMap(watermark.ComputeMin(cluster.GetWatermarkMap(), limit))
+	}, func(redirect *directorypb.ServiceResponse) { respond(cmp.Or(redirect, &directorypb.ServiceResponse{})) })
+}
 
 // collectErasureEvidence first confirms the leadership, so that no later service has recorded a regression.
 func (service *Service) collectErasureEvidence(respond func(*directorypb.ServiceResponse)) {

@@ -275,6 +275,8 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 		}, respond)
 	case request.ListSummaries:
 		respond(service.listSummaries())
+	case request.LowerWatermarks != 0:
+		service.lowerWatermarks(request.LowerWatermarks, respond)
 	case request.GetErasureEvidence:
 		service.collectErasureEvidence(respond)
 	case request.ListUsages:

@@ -15,6 +15,7 @@ var (
 		env.TaskRead:       {Min: 5 * time.Microsecond, Max: 500 * time.Microsecond, TailProbability: 0.01, TailMax: 10 * time.Millisecond},
 		env.TaskLogRead:    {Min: 5 * time.Microsecond, Max: 500 * time.Microsecond, TailProbability: 0.01, TailMax: 10 * time.Millisecond},
 		env.TaskFlush:      {Min: time.Millisecond, Max: 20 * time.Millisecond, TailProbability: 0.02, TailMax: 200 * time.Millisecond},
+		env.TaskBackup:     {Min: 100 * time.Microsecond, Max: 10 * time.Millisecond, TailProbability: 0.01, TailMax: 500 * time.Millisecond},
 		env.TaskInspect:    {Min: 100 * time.Microsecond, Max: 20 * time.Millisecond},
 		env.TaskBackground: {Min: time.Millisecond, Max: 50 * time.Millisecond, TailProbability: 0.02, TailMax: 500 * time.Millisecond},
 	}

@@ -131,6 +131,9 @@ func (manager *Manager) attemptPolicyUpdate(caller policyCaller, change func(*sh
 			policy.FirstErasureDeadlineNanoseconds = policy.ErasureDeadlineNanoseconds
 			policy.Holds = migrateHolds(manager.options.GetLegacyHolds(), policy.Version, options.Clock.GetPhysicalTime())
 		}
+		if caller.change != nil && manager.CheckChange != nil && manager.CheckChange() != nil {
+			return nil, manager.CheckChange()
+		}
 		if failure := change(policy); failure != nil {
 			return nil, failure
 		}

@@ -39,6 +39,8 @@ type Manager struct {
 	// policy is immutable, and nil until the node knows the cluster's.
 	policy *shardpb.GCPolicy
 	holds  holdMaintenance
+	// CheckChange, unless it is nil, can refuse a user's change of the policy. It is set before the loop runs.
+	CheckChange func() *pb.Error
 }
 
 // NewManager returns a manager that knows no policy before Start.

@@ -146,7 +146,7 @@ func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge
 	if purge == nil {
 		return nil, err
 	}
-	return purge, catalog.addUndoneStates(ctx, []*pb.Purge{purge})
+	return purge, catalog.addMarkedStates(ctx, []*pb.Purge{purge})
 }
 
 // readReceipt is FindByID without the state PURGE_STATE_UNDONE.
@@ -218,7 +218,7 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 		}
 		response.Purges, pageBytes = append(response.Purges, purge), pageBytes+purge.SizeVT()
 	}
-	err := catalog.addUndoneStates(ctx, response.Purges)
+	err := catalog.addMarkedStates(ctx, response.Purges)
 	if err != nil {
 		return nil, err
 	}

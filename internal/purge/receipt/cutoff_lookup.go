@@ -46,10 +46,12 @@ type cutoffLookup struct {
 	serveSystem func(*pb.Request, func(*pb.Response))
 	cutoffs     []hlc.Timestamp
 	done        func(Cutoffs, *pb.Error)
+	// visitPart, unless it is nil, receives each part that is read.
+	visitPart func(*shardpb.Receipt)
 }
 
 func findCutoffs(serveSystem func(*pb.Request, func(*pb.Response)), query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	lookup := &cutoffLookup{query, serveSystem, make([]hlc.Timestamp, len(query.Keys)), done}
+	lookup := &cutoffLookup{query, serveSystem, make([]hlc.Timestamp, len(query.Keys)), done, nil}
 	if query.CommittedThrough <= query.CommittedAfter {
 		lookup.finishLookup()
 		return
@@ -185,6 +187,9 @@ func (lookup *cutoffLookup) applyParts(parts []*pb.Row, onApplied func()) {
 		if err != nil {
 			lookup.done(Cutoffs{}, convertDecodeError(err))
 			return
+		}
+		if lookup.visitPart != nil {
+			lookup.visitPart(&part)
 		}
 		for _, span := range part.Spans {
 			lookup.raiseCutoffs(span.GetKeySpan(), hlc.Timestamp(part.Cutoff))

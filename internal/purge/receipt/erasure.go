@@ -30,6 +30,7 @@ type Progress struct {
 	endedRegressions     []*directorypb.EndedRegression
 	recoveries           recovery.History
 	isRecoveryUnfinished bool
+	backups              *BackupState
 }
 
 // nodeProgress describes a node that can hold rows.
@@ -62,7 +63,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
 			history: options.Holds.GetRetention().History, holds: options.Holds.ListHolds(), endedRegressions: evidence.EndedRegressions,
 			recoveries: options.Directory.GetRecoveries(), isRecoveryUnfinished: options.Directory.IsRecoveryUnfinished(),
-			defaultDeadline: options.Holds.GetFirstErasureDeadline(),
+			defaultDeadline: options.Holds.GetFirstErasureDeadline(), backups: service.backups.GetBackupState(),
 		}
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{
@@ -88,18 +89,24 @@ func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 		!slices.ContainsFunc(purge.ListCoveredSpans(), func(span *pb.Span) bool { return marks.GetLowestIn(span.GetKeySpan()) < commit }))
 }
 
-// DescribeErasure sets the state, deadline and delays of purge. It keeps the state PURGE_STATE_UNDONE, which Catalog sets.
+// DescribeErasure sets the state, deadline and delays of purge. It keeps the state of a mark, which Catalog sets.
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	purge.ErasureDeadline = cmp.Or(purge.ErasureDeadline, uint64(commit.Add(progress.defaultDeadline)))
+	progress.describeBackups(purge)
 	if purge.State == pb.PurgeState_PURGE_STATE_UNDONE || progress.recoveries.IsPurgeUndone(purge.Id) {
 		purge.State = pb.PurgeState_PURGE_STATE_UNDONE
 		return
 	}
-	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
 	}
+	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
+			"a recovery may have given the purge up, so its rows may be readable; repeat it")
+		return
+	}
+	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	if shard := progress.recoveries.FindGivingUp(purge); shard != nil {
 		purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,

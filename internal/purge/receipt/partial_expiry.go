@@ -80,6 +80,8 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 			}
 			service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
 				if isExpired {
+					pass.marks = watermark.ComputeMin(pass.marks, service.getExpiryLimit())
+					decoded = directorypb.NewWatermarks(pass.marks)
 					pass.purgeIDs, pass.partitions = expiry.selectReceipts(decoded), listPartitions()
 					pass.expireNextPartition()
 				} else {

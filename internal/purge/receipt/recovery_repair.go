@@ -83,7 +83,7 @@ func (repair *recoveryRepair) startAttempt() {
 			}
 		}
 		repair.checkReceipts(scans, func() {
-			repair.raiseExpiryBound(hlc.Timestamp(expiredThrough), func(failure *pb.Error) {
+			repair.RaiseExpiryBound(hlc.Timestamp(expiredThrough), func(failure *pb.Error) {
 				if !repair.stopIfFailed(failure) {
 					repair.writeRows(&pb.WriteRequest{Mutations: []*pb.Mutation{marker}}, repair.finishAttempt)
 				}

@@ -33,7 +33,8 @@ func (service *Service) startReplacement() {
 		return
 	}
 	service.isReplacing = true
-	queued := keyspan.Span{Start: []byte(unreplacedPrefix), End: makeSpanAfter(unreplacedPrefix, directory.GetWatermarks().Base).Start}
+	through := min(directory.GetWatermarks().Base, service.getExpiryLimit().Base)
+	queued := keyspan.Span{Start: []byte(unreplacedPrefix), End: makeSpanAfter(unreplacedPrefix, through).Start}
 	(&replacement{service: service}).replacePage(pb.NewSpan(queued))
 }
 
@@ -109,7 +110,7 @@ func (pass *replacement) readErased(keys [][]byte, done func([]*shardpb.Receipt,
 			for _, receipt := range receipts {
 				purge := receipt.ToPurge()
 				pass.progress.DescribeErasure(purge)
-				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isUndone[purge.Id] {
+				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isUndone[purge.Id] && len(purge.Backups) == 0 {
 					erased = append(erased, receipt)
 				}
 			}

@@ -104,8 +104,11 @@ func (service *Service) expireRows(elapsed time.Duration) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
 				service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
-					if isExpired {
-						service.expireThrough(watermark, previous, func() { service.partialExpiry.startPass(elapsed) })
+					limited := min(watermark, service.getExpiryLimit().GetLowest())
+					if isExpired && limited > parseExpiryBounds(previous).complete {
+						service.expireThrough(limited, previous, func() { service.partialExpiry.startPass(elapsed) })
+					} else if isExpired {
+						service.partialExpiry.startPass(elapsed)
 					}
 				})
 			} else {
@@ -119,15 +122,17 @@ func (service *Service) expireRows(elapsed time.Duration) {
 // The caller has already read the row at expiredKey, so a later change of the retention fails its removals.
 func (service *Service) confirmExpiry(mark *pb.Row, elapsed time.Duration, done func(isExpired bool)) {
 	service.options.SyncRetention(func(failure *pb.Error) {
-		done(failure == nil && service.countExpiredMarks([]*pb.Row{mark}, elapsed) > 0)
+		service.backups.SyncBackupState(func(backupFailure *pb.Error) {
+			done(failure == nil && backupFailure == nil && service.countExpiredMarks([]*pb.Row{mark}, elapsed) > 0)
+		})
 	})
 }
 
 // FenceExpiry replaces the row at expiredKey, so that no removal that an earlier retention allowed can still commit.
-func (service *Service) FenceExpiry(done func(*pb.Error)) { service.raiseExpiryBound(0, done) }
+func (service *Service) FenceExpiry(done func(*pb.Error)) { service.RaiseExpiryBound(0, done) }
 
-// raiseExpiryBound replaces the row at expiredKey by one that covers the receipts through commit.
-func (store rowStore) raiseExpiryBound(commit hlc.Timestamp, done func(*pb.Error)) {
+// RaiseExpiryBound replaces the row at expiredKey by one that covers the receipts through commit.
+func (store rowStore) RaiseExpiryBound(commit hlc.Timestamp, done func(*pb.Error)) {
 	store.getRow(expiredKey, func(row *pb.Row, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
@@ -137,7 +142,7 @@ func (store rowStore) raiseExpiryBound(commit hlc.Timestamp, done func(*pb.Error
 		bounds.partial = max(bounds.partial, commit)
 		store.writeRows(bounds.makeWrite(row), func(failure *pb.Error) {
 			if failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED { // A pass may continue from its own write.
-				store.raiseExpiryBound(commit, done)
+				store.RaiseExpiryBound(commit, done)
 			} else {
 				done(failure)
 			}

@@ -42,9 +42,14 @@ func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string
 			done(nil, response.Error)
 			return
 		}
-		marks := makeSpanAfter(undonePrefix, hlc.Timestamp(purge.CommitTimestamp-1))
-		service.listUndoneIDs(shardpb.GetHull(shardpb.MergeSpans(purge.ListCoveredSpans())), service.listRecoveredMarks(marks), pb.NewSpan(marks), nil, done)
+		service.ListUndoneIDs(shardpb.GetHull(shardpb.MergeSpans(purge.ListCoveredSpans())), hlc.Timestamp(purge.CommitTimestamp-1), done)
 	})
+}
+
+// ListUndoneIDs calls done with the IDs of the undone purges that overlap span and committed above after.
+func (service *Service) ListUndoneIDs(span keyspan.Span, after hlc.Timestamp, done func(undoneIDs []string, failure *pb.Error)) {
+	marks := makeSpanAfter(undonePrefix, after)
+	service.listUndoneIDs(span, service.listRecoveredMarks(marks), pb.NewSpan(marks), nil, done)
 }
 
 // listRecoveredMarks returns the marks in span that the plans of recoveries imply. The system shards may store them too.
@@ -90,8 +95,23 @@ func (service *Service) listUndoneIDs(hull keyspan.Span, marks []*pb.Row, unread
 }
 
 // FindUndoneReceipts calls done with the immutable receipts of purgeIDs. It fails with INVALID_ARGUMENT unless each is undone.
+// It waits until the ledger has their marks, because the rows that a load returns reach the backups.
 func (service *Service) FindUndoneReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
-	service.appendUndoneReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), done)
+	isCached := !slices.ContainsFunc(purgeIDs, func(purgeID string) bool { return service.undone.receipts[purgeID] == nil })
+	service.appendUndoneReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), func(receipts []*shardpb.Receipt, failure *pb.Error) {
+		if failure != nil || isCached {
+			done(receipts, failure)
+			return
+		}
+		service.backups.WaitForMarks(func(failure *pb.Error) {
+			for _, receipt := range receipts {
+				if failure == nil && service.undone.receipts[receipt.GetPurgeID()] == nil {
+					service.undone.addReceipt(receipt)
+				}
+			}
+			done(receipts, failure)
+		})
+	})
 }
 
 func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
@@ -109,8 +129,7 @@ func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeI
 		case receipt == nil:
 			done(nil, pb.NewInvalidError("undone_purge_ids has %.40q, but no receipt with that ID is marked undone", purgeIDs[0]))
 		default:
-			service.undone.addReceipt(receipt)
-			service.appendUndoneReceipts(receipts, purgeIDs, done)
+			service.appendUndoneReceipts(append(receipts, receipt), purgeIDs[1:], done)
 		}
 	})
 }
@@ -134,21 +153,27 @@ func (service *Service) readUndoneReceipt(purgeID string, done func(*shardpb.Rec
 	})
 }
 
-// addUndoneStates sets the state of those purges that are undone. They are in descending order of their IDs.
-func (catalog *Catalog) addUndoneStates(ctx context.Context, purges []*pb.Purge) error {
-	if len(purges) == 0 {
-		return nil
+// addMarkedStates sets the state of those purges that have a mark. They are in descending order of their IDs.
+func (catalog *Catalog) addMarkedStates(ctx context.Context, purges []*pb.Purge) (err error) {
+	for _, kind := range markKinds {
+		if len(purges) > 0 && err == nil {
+			err = catalog.addMarkedState(ctx, purges, kind.prefix, kind.state)
+		}
 	}
+	return err
+}
+
+func (catalog *Catalog) addMarkedState(ctx context.Context, purges []*pb.Purge, prefix string, state pb.PurgeState) error {
 	ids := keyspan.Span{Start: []byte(purges[len(purges)-1].Id), End: keyspan.GetSuccessor([]byte(purges[0].Id))}
-	for mark, err := range catalog.scanRows(ctx, keyspan.AddPrefix(undonePrefix, ids), false, 0) {
+	for mark, err := range catalog.scanRows(ctx, keyspan.AddPrefix(prefix, ids), false, 0) {
 		if err != nil {
 			return err
 		}
-		index, isFound := slices.BinarySearchFunc(purges, string(mark.Key[len(undonePrefix):]), func(purge *pb.Purge, id string) int {
+		index, isFound := slices.BinarySearchFunc(purges, string(mark.Key[len(prefix):]), func(purge *pb.Purge, id string) int {
 			return strings.Compare(id, purge.Id)
 		})
 		if isFound {
-			purges[index].State = pb.PurgeState_PURGE_STATE_UNDONE
+			purges[index].State = state
 		}
 	}
 	return nil

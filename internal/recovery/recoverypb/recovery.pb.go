@@ -31,9 +31,11 @@ type Request struct {
 	Unfreeze  bool                   `protobuf:"varint,3,opt,name=unfreeze,proto3" json:"unfreeze,omitempty"`
 	Plan      *Plan                  `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// With freeze: the sender. With unfreeze: the last of the node's runs, without which it stays frozen.
-	Run           *Run `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Run *Run `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	// Only read the highest timestamp in this repository.
+	BackupAttachment []byte `protobuf:"bytes,30,opt,name=backup_attachment,json=backupAttachment,proto3" json:"backup_attachment,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -97,6 +99,13 @@ func (x *Request) GetPlan() *Plan {
 func (x *Request) GetRun() *Run {
 	if x != nil {
 		return x.Run
+	}
+	return nil
+}
+
+func (x *Request) GetBackupAttachment() []byte {
+	if x != nil {
+		return x.BackupAttachment
 	}
 	return nil
 }
@@ -232,9 +241,15 @@ type Report struct {
 	// The node has recorded a loss that is not repaired.
 	HasLostData bool `protobuf:"varint,12,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	// As in NodeState. Set even if is_starting.
-	Runs          []*Run `protobuf:"bytes,13,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs []*Run `protobuf:"bytes,13,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The node's copy of the directory's setting with the backup repository, and its sequence.
+	BackupAttachment []byte `protobuf:"bytes,30,opt,name=backup_attachment,json=backupAttachment,proto3" json:"backup_attachment,omitempty"`
+	BackupSequence   uint64 `protobuf:"fixed64,31,opt,name=backup_sequence,json=backupSequence,proto3" json:"backup_sequence,omitempty"`
+	// The only fields in the answer to a request with backup_attachment.
+	BackupTimestamp uint64 `protobuf:"fixed64,32,opt,name=backup_timestamp,json=backupTimestamp,proto3" json:"backup_timestamp,omitempty"`
+	BackupError     string `protobuf:"bytes,33,opt,name=backup_error,json=backupError,proto3" json:"backup_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -356,6 +371,34 @@ func (x *Report) GetRuns() []*Run {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Report) GetBackupAttachment() []byte {
+	if x != nil {
+		return x.BackupAttachment
+	}
+	return nil
+}
+
+func (x *Report) GetBackupSequence() uint64 {
+	if x != nil {
+		return x.BackupSequence
+	}
+	return 0
+}
+
+func (x *Report) GetBackupTimestamp() uint64 {
+	if x != nil {
+		return x.BackupTimestamp
+	}
+	return 0
+}
+
+func (x *Report) GetBackupError() string {
+	if x != nil {
+		return x.BackupError
+	}
+	return ""
 }
 
 // Log describes one replica's checkpoint and log.
@@ -660,8 +703,10 @@ type Plan struct {
 	// The lowest resolved_timestamp and the highest highest_cutoff of the selected logs of the system shards.
 	SystemResolvedThrough uint64 `protobuf:"fixed64,20,opt,name=system_resolved_through,json=systemResolvedThrough,proto3" json:"system_resolved_through,omitempty"`
 	SystemCutoff          uint64 `protobuf:"fixed64,21,opt,name=system_cutoff,json=systemCutoff,proto3" json:"system_cutoff,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The successor detaches the backup repository instead of taking it over.
+	DetachesBackup bool `protobuf:"varint,30,opt,name=detaches_backup,json=detachesBackup,proto3" json:"detaches_backup,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -762,6 +807,13 @@ func (x *Plan) GetSystemCutoff() uint64 {
 		return x.SystemCutoff
 	}
 	return 0
+}
+
+func (x *Plan) GetDetachesBackup() bool {
+	if x != nil {
+		return x.DetachesBackup
+	}
+	return false
 }
 
 type Member struct {
@@ -1034,20 +1086,21 @@ var File_internal_recovery_recoverypb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xb9\x01\n" +
+	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xe6\x01\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06freeze\x18\x02 \x01(\bR\x06freeze\x12\x1a\n" +
 	"\bunfreeze\x18\x03 \x01(\bR\bunfreeze\x12.\n" +
 	"\x04plan\x18\x04 \x01(\v2\x1a.tidemark.recovery.v1.PlanR\x04plan\x12+\n" +
-	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\"L\n" +
+	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\x12+\n" +
+	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\"L\n" +
 	"\x03Run\x12!\n" +
 	"\fsuccessor_id\x18\x01 \x01(\x06R\vsuccessorId\x12\"\n" +
 	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -1065,7 +1118,11 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"nextNodeId\x12\"\n" +
 	"\rnext_shard_id\x18\v \x01(\x04R\vnextShardId\x12\"\n" +
 	"\rhas_lost_data\x18\f \x01(\bR\vhasLostData\x12-\n" +
-	"\x04runs\x18\r \x03(\v2\x19.tidemark.recovery.v1.RunR\x04runs\"\x87\x03\n" +
+	"\x04runs\x18\r \x03(\v2\x19.tidemark.recovery.v1.RunR\x04runs\x12+\n" +
+	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\x12'\n" +
+	"\x0fbackup_sequence\x18\x1f \x01(\x06R\x0ebackupSequence\x12)\n" +
+	"\x10backup_timestamp\x18  \x01(\x06R\x0fbackupTimestamp\x12!\n" +
+	"\fbackup_error\x18! \x01(\tR\vbackupError\"\x87\x03\n" +
 	"\x03Log\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1091,7 +1148,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12-\n" +
 	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
-	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xb7\x03\n" +
+	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xe0\x03\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1103,7 +1160,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x0fstart_timestamp\x18\a \x01(\x06R\x0estartTimestamp\x12(\n" +
 	"\x10undone_purge_ids\x18\b \x03(\tR\x0eundonePurgeIds\x126\n" +
 	"\x17system_resolved_through\x18\x14 \x01(\x06R\x15systemResolvedThrough\x12#\n" +
-	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\"\x82\x01\n" +
+	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\x12'\n" +
+	"\x0fdetaches_backup\x18\x1e \x01(\bR\x0edetachesBackup\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -83,6 +85,9 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	}
 	if err := recovery.ValidateRequest(request); err != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	if len(request.BackupAttachment) > 0 {
+		return backup.ReportRepository(ctx, objectstore.Open, request), nil
 	}
 	report, err := service.handleRequest(request)
 	if report == nil && err == nil {

@@ -51,6 +51,11 @@ func (policy Policy) ToProto() *pb.RetentionPolicy {
 	}
 }
 
+// ConvertPolicy reverses ToProto.
+func ConvertPolicy(policy *pb.RetentionPolicy) Policy {
+	return Policy{policy.Span.GetKeySpan(), time.Duration(policy.KeepSeconds) * time.Second, hlc.Timestamp(policy.Timestamp)}
+}
+
 // CompareSpans orders spans by their start, and then the outer one first.
 func CompareSpans(left, right keyspan.Span) int {
 	if order := bytes.Compare(left.Start, right.Start); order != 0 {

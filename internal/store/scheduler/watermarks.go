@@ -18,6 +18,11 @@ func NewWatermarkSampler(scheduler *Scheduler, sources ...func(*watermark.Builde
 	return &WatermarkSampler{scheduler: scheduler, sources: sources}
 }
 
+// AddSource adds the watermarks of further data. It is called before the loop runs.
+func (sampler *WatermarkSampler) AddSource(source func(*watermark.Builder)) {
+	sampler.sources = append(sampler.sources, source)
+}
+
 // GetWatermarks returns the watermarks of the node's files, and of the snapshots that may become files.
 // A shard that is behind the erasure schedule, as under a hold, lowers only those of its own keys.
 func (sampler *WatermarkSampler) GetWatermarks() watermark.Map {

@@ -372,7 +372,9 @@ class Client:
                 purge = self._connection.call_method(
                     "Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining), binding)
                 )
-                if purge.state == purges_pb2.PURGE_STATE_ERASED:
+                if purge.ledger_state == purges_pb2.LEDGER_STATE_FENCED:
+                    raise PreconditionFailedError(f"purge {purge_id} may not apply to the backups, which another cluster has taken over")
+                if purge.state == purges_pb2.PURGE_STATE_ERASED and purge.ledger_state != purges_pb2.LEDGER_STATE_PENDING:
                     return purge
                 if purge.state == purges_pb2.PURGE_STATE_GIVEN_UP:
                     raise PreconditionFailedError(f"a recovery may have given up purge {purge_id}; repeat it")

@@ -153,19 +153,31 @@ class WriteRequest(_message.Message):
     def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
 
 class SealChange(_message.Message):
-    __slots__ = ("span", "is_removal", "fence", "name")
+    __slots__ = ("span", "is_removal", "fence", "name", "retention")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     IS_REMOVAL_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_FIELD_NUMBER: _ClassVar[int]
     span: Span
     is_removal: bool
     fence: int
     name: str
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+    retention: RetentionChange
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., name: _Optional[str] = ..., retention: _Optional[_Union[RetentionChange, _Mapping]] = ...) -> None: ...
+
+class RetentionChange(_message.Message):
+    __slots__ = ("span", "keep_nanoseconds", "is_shortening")
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    KEEP_NANOSECONDS_FIELD_NUMBER: _ClassVar[int]
+    IS_SHORTENING_FIELD_NUMBER: _ClassVar[int]
+    span: Span
+    keep_nanoseconds: int
+    is_shortening: bool
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., keep_nanoseconds: _Optional[int] = ..., is_shortening: bool = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "is_cutoff_exact", "lists_keys", "seal_name")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only", "keeps_claim", "releases_claim", "run_id", "is_cutoff_exact", "lists_keys", "seal_name", "policy_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -181,6 +193,7 @@ class PurgeOptions(_message.Message):
     IS_CUTOFF_EXACT_FIELD_NUMBER: _ClassVar[int]
     LISTS_KEYS_FIELD_NUMBER: _ClassVar[int]
     SEAL_NAME_FIELD_NUMBER: _ClassVar[int]
+    POLICY_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_large: bool
     principal: str
@@ -196,7 +209,8 @@ class PurgeOptions(_message.Message):
     is_cutoff_exact: bool
     lists_keys: bool
     seal_name: str
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., is_cutoff_exact: bool = ..., lists_keys: bool = ..., seal_name: _Optional[str] = ...) -> None: ...
+    policy_id: str
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., claims_only: bool = ..., keeps_claim: bool = ..., releases_claim: bool = ..., run_id: _Optional[int] = ..., is_cutoff_exact: bool = ..., lists_keys: bool = ..., seal_name: _Optional[str] = ..., policy_id: _Optional[str] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")

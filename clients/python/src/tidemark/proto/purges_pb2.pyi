@@ -15,6 +15,13 @@ class PurgeState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     PURGE_STATE_GIVEN_UP: _ClassVar[PurgeState]
     PURGE_STATE_UNDONE: _ClassVar[PurgeState]
 
+class LedgerState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    LEDGER_STATE_UNSPECIFIED: _ClassVar[LedgerState]
+    LEDGER_STATE_PENDING: _ClassVar[LedgerState]
+    LEDGER_STATE_RECORDED: _ClassVar[LedgerState]
+    LEDGER_STATE_FENCED: _ClassVar[LedgerState]
+
 class ErasureDelayReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     ERASURE_DELAY_REASON_UNSPECIFIED: _ClassVar[ErasureDelayReason]
@@ -31,6 +38,10 @@ PURGE_STATE_COMMITTED: PurgeState
 PURGE_STATE_ERASED: PurgeState
 PURGE_STATE_GIVEN_UP: PurgeState
 PURGE_STATE_UNDONE: PurgeState
+LEDGER_STATE_UNSPECIFIED: LedgerState
+LEDGER_STATE_PENDING: LedgerState
+LEDGER_STATE_RECORDED: LedgerState
+LEDGER_STATE_FENCED: LedgerState
 ERASURE_DELAY_REASON_UNSPECIFIED: ErasureDelayReason
 ERASURE_DELAY_REASON_HISTORY: ErasureDelayReason
 ERASURE_DELAY_REASON_GC_HOLD: ErasureDelayReason
@@ -42,7 +53,7 @@ ERASURE_DELAY_REASON_RECOVERY: ErasureDelayReason
 ERASURE_DELAY_REASON_UNFINISHED_RECOVERY: ErasureDelayReason
 
 class Purge(_message.Message):
-    __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids")
+    __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids", "backups", "ledger_state", "policy_id")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -55,6 +66,9 @@ class Purge(_message.Message):
     ERASED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DELAYS_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_IDS_FIELD_NUMBER: _ClassVar[int]
+    BACKUPS_FIELD_NUMBER: _ClassVar[int]
+    LEDGER_STATE_FIELD_NUMBER: _ClassVar[int]
+    POLICY_ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     name: str
     principal: str
@@ -67,7 +81,18 @@ class Purge(_message.Message):
     erased_timestamp: int
     delays: _containers.RepeatedCompositeFieldContainer[ErasureDelay]
     recovery_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    backups: _containers.RepeatedCompositeFieldContainer[PurgeBackup]
+    ledger_state: LedgerState
+    policy_id: str
+    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ..., backups: _Optional[_Iterable[_Union[PurgeBackup, _Mapping]]] = ..., ledger_state: _Optional[_Union[LedgerState, str]] = ..., policy_id: _Optional[str] = ...) -> None: ...
+
+class PurgeBackup(_message.Message):
+    __slots__ = ("url", "expiration_timestamp")
+    URL_FIELD_NUMBER: _ClassVar[int]
+    EXPIRATION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    url: str
+    expiration_timestamp: int
+    def __init__(self, url: _Optional[str] = ..., expiration_timestamp: _Optional[int] = ...) -> None: ...
 
 class ErasureDelay(_message.Message):
     __slots__ = ("reason", "message", "node_ids", "hold_name")

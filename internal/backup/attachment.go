@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+const (
+	daySeconds                                              = 24 * 60 * 60
+	defaultEverySeconds, defaultKeepSeconds, maxKeepSeconds = 7 * daySeconds, 30 * daySeconds, 50 * 365 * daySeconds
+	probeTimeout                                            = 3 * time.Second
+)
+
+func parseURL(text string) (string, error) {
+	parsed, err := objectstore.ParseURL(text)
+	if err != nil {
+		return "", pb.NewInvalidError("%v", err)
+	}
+	return parsed.String(), nil
+}
+
+func newFencedChange(fence *pb.Fence) *directory.Change {
+	return &directory.Change{Fence: fence, Object: "the backup repository"}
+}
+
+// GetStatus returns the node's copy of the status.
+func (service *Service) GetStatus() *pb.BackupStatus {
+	status := cmp.Or(proto.CloneOf(service.attachment.GetStatus()), new(pb.BackupStatus))
+	status.Restore = service.restore.GetRestore()
+	return status
+}
+
+// ReadStatus returns a status that was current after the call began.
+func (service *Service) ReadStatus(done func(*pb.BackupStatus, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
+		err := task.syncSettings()
+		return task.GetStatus(), err
+	})
+}
+
+// syncSettings reads the restore first, because a take-over attaches the repository before it ends.
+func (task *task) syncSettings() error {
+	err := task.syncSetting(restoreSetting)
+	if err != nil {
+		return err
+	}
+	return task.syncSetting(attachmentSetting)
+}
+
+// beginChange checks the cluster version, reads the settings, and returns the canonical form of a URL.
+func (task *task) beginChange(text string) (url string, err error) {
+	url, err = parseURL(text)
+	if err == nil {
+		err = task.syncSettings()
+	}
+	if current := task.Directory.GetClusterVersion(); err == nil && !version.Backups.IsEnabled(current) {
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+			"backups need cluster version %d, but the cluster has version %d; run 'tidemark upgrade finalize'", version.Backups, current)
+	}
+	return url, err
+}
+
+// CreateBackup requests a base that has every write that was acknowledged before the call.
+func (service *Service) CreateBackup(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
+		return task.attachRepository(request, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
+			attachment.Status.RequestedTimestamp = max(attachment.Status.RequestedTimestamp, latest)
+			return nil
+		})
+	})
+}
+
+// ScheduleBackups starts or changes the schedule.
+func (service *Service) ScheduleBackups(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
+		return task.attachRepository(request, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
+			schedule := attachment.Status.Repository.Schedule
+			if schedule.EverySeconds == 0 {
+				attachment.ChangeStartTimestamp, attachment.Status.RequestedTimestamp = latest, max(attachment.Status.RequestedTimestamp, latest)
+			}
+			return changeSchedule(schedule, request.Schedule)
+		})
+	})
+}
+
+func changeSchedule(schedule, change *pb.BackupSchedule) *pb.Error {
+	keep := cmp.Or(change.GetKeepSeconds(), schedule.KeepSeconds)
+	every := cmp.Or(change.GetEverySeconds(), min(cmp.Or(schedule.EverySeconds, defaultEverySeconds), keep/2))
+	switch {
+	case keep < 2 || keep > maxKeepSeconds:
+		return pb.NewInvalidError("keep_seconds is %d, expected 2 to %d", keep, maxKeepSeconds)
+	case every > keep/2:
+		return pb.NewInvalidError("every_seconds is %d, expected at most half of keep_seconds, %d", every, keep)
+	}
+	schedule.EverySeconds, schedule.KeepSeconds = every, keep
+	return nil
+}
+
+// attachRepository makes the request's repository the cluster's, unless it is already, and applies change.
+// latest is at or above every acknowledged write.
+func (task *task) attachRepository(request *pb.ChangeBackupsRequest, change func(_ *backuppb.Attachment, latest uint64) *pb.Error,
+) (*pb.BackupStatus, error) {
+	url, err := task.beginChange(request.Url)
+	if err != nil {
+		return nil, err
+	} else if task.IsRestoring() {
+		return nil, pb.NewInvalidError("the cluster takes no backup until its restore is complete")
+	}
+	latest, err := awaitResult(task, func(done func(hlc.Timestamp, *pb.Error)) { task.Coordinator.FindHighestTimestamp(keyspan.Span{}, done) })
+	var created *backuppb.Attachment
+	if err == nil && task.attachment == nil {
+		created, err = task.initializeRepository(url)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = updateSetting(task, attachmentSetting, newFencedChange(request.Fence), func(attachment *backuppb.Attachment) *pb.Error {
+		switch attachedURL := attachment.Status.GetRepository().GetUrl(); {
+		case attachment.Id == 0 && created == nil:
+			return pb.NewInvalidError("%s was detached during the call", url)
+		case attachment.Id == 0:
+			proto.Merge(attachment, created)
+		case attachedURL != url:
+			return pb.NewInvalidError("the cluster writes to %s, and has one repository; detach that first", attachedURL)
+		case attachment.Status.IsFenced:
+			return pb.NewInvalidError("another cluster has taken over %s; detach it, and use a new repository", url)
+		}
+		return change(attachment, uint64(latest))
+	})
+	return task.GetStatus(), err
+}
+
+// initializeRepository checks that the repository is new, and that the cluster can write to it.
+func (task *task) initializeRepository(url string) (*backuppb.Attachment, error) {
+	objects, err := task.openStore(url)
+	if err != nil {
+		return nil, err
+	}
+	var ledger *repository.Ledger
+	marker := &backuppb.Marker{RepositoryId: task.Random.Uint64() | 1, FirstWriterClusterId: uint64(task.ClusterID)}
+	err = task.runBlocking(func() error {
+		opened, err := repository.Initialize(objects, marker)
+		if err == nil {
+			ledger, err = opened.LoadLedger()
+		}
+		return err
+	})
+	err = cmp.Or(addURL(url, err), task.syncSetting(attachmentSetting))
+	switch {
+	case err != nil || task.attachment != nil: // Another attempt of the call may have attached it.
+		return nil, err
+	case ledger.State.Summary.WriterClusterId != uint64(task.ClusterID):
+		return nil, pb.NewInvalidError("%s belongs to cluster %d, not to %d; only a restore with --take-over changes its writer",
+			url, ledger.State.Summary.WriterClusterId, task.ClusterID)
+	case ledger.State.Sequence > 0:
+		return nil, pb.NewInvalidError("%s was detached, so its ledger may lack purges; use a new repository", url)
+	}
+	return task.newAttachment(url, ledger), task.probeNodes(url, ledger.GetID())
+}
+
+func (service *Service) newAttachment(url string, ledger *repository.Ledger) *backuppb.Attachment {
+	summary := ledger.State.Summary
+	described := &pb.Repository{
+		Url: url, WriterClusterId: summary.WriterClusterId, LedgerTimestamp: summary.LedgerTimestamp,
+		Schedule: cmp.Or(summary.Schedule, &pb.BackupSchedule{KeepSeconds: defaultKeepSeconds}),
+	}
+	status := &pb.BackupStatus{Repository: described, AttachedTimestamp: uint64(service.Clock.GetPhysicalTime())}
+	return &backuppb.Attachment{Id: service.Random.Uint64() | 1, RepositoryId: ledger.GetID(), Sequence: ledger.State.Sequence, Status: status}
+}
+
+// DetachRepository ends the attachment. It succeeds if the cluster has none.
+func (service *Service) DetachRepository(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
+		url, err := task.beginChange(request.Url)
+		if err != nil {
+			return nil, err
+		}
+		err = updateSetting(task, attachmentSetting, newFencedChange(request.Fence), func(attachment *backuppb.Attachment) *pb.Error {
+			if attached := attachment.Status.GetRepository(); attached != nil && attached.Url != url {
+				return pb.NewInvalidError("the cluster writes to %s, not to %s", attached.Url, url)
+			}
+			attachment.Reset()
+			return nil
+		})
+		return task.GetStatus(), err
+	})
+}
+
+// probeNodes fails if a node that answers finds no repository, or another one, at url.
+func (task *task) probeNodes(url string, repositoryID uint64) error {
+	nodes, request := task.listActiveNodes(), &backuppb.WorkRequest{Url: url, RepositoryId: repositoryID}
+	var refusal error
+	remainingCount := len(nodes)
+	for _, node := range nodes {
+		workMethod.Call(task.Endpoint, node, request, probeTimeout, func(response *backuppb.WorkResponse, _ error) {
+			remainingCount--
+			if code := response.GetError().GetCode(); code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT ||
+				code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+				refusal = fmt.Errorf("every node must see the same repository, but node %d does not: %w", node, response.Error)
+			}
+		})
+	}
+	for remainingCount > 0 {
+		task.sleep(task.getPollInterval() / 10)
+	}
+	return refusal
+}

@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// uploadIntervalCount is the number of ledger intervals after which a missing change file is no longer expected.
+const uploadIntervalCount = 30
+
+// basePlanner finds the spans whose bases are due, and has their replicas write them.
+type basePlanner struct {
+	writer *ledgerWriter
+	work   *dispatcher
+	// finishedRuns wait for a segment.
+	finishedRuns []*backuppb.Run
+	// timestamp is that of the next bases. Without change files, all spans must have the same one.
+	timestamp uint64
+	// nextPlanTime and nextFullListTime are monotonic. plannedRequest is the last plan's requested_timestamp.
+	nextPlanTime, nextFullListTime time.Duration
+	plannedRequest                 uint64
+	// survey is nil before the first plan. damage is the last that a change file had.
+	survey *baseSurvey
+	damage error
+	hold   baseHold
+	// held has the legal holds of the last plan.
+	held watermark.Map
+}
+
+func newBasePlanner(writer *ledgerWriter) *basePlanner {
+	planner := &basePlanner{writer: writer, work: writer.newDispatcher()}
+	planner.work.listCandidates, planner.work.prepareAttempt = planner.listReplicas, planner.prepareAttempt
+	planner.work.onSuccess = planner.addRun
+	return planner
+}
+
+func (planner *basePlanner) cancelWork() { planner.work.isCancelled = true }
+
+func (planner *basePlanner) getFailure() error {
+	return cmp.Or(planner.hold.err, planner.work.findStall(), planner.damage)
+}
+
+func (planner *basePlanner) isReadyToPublish() bool {
+	return len(planner.finishedRuns) > 0 && planner.work.isFinished()
+}
+
+func (planner *basePlanner) takeFinishedRuns() (runs []*backuppb.Run) {
+	runs, planner.finishedRuns = planner.finishedRuns, nil
+	return runs
+}
+
+// listUnpublishedRuns returns the runs that have or may have files, and that this writer may still publish.
+func (planner *basePlanner) listUnpublishedRuns() []*backuppb.Run {
+	runs := slices.Clone(planner.finishedRuns)
+	for _, item := range planner.work.active {
+		runs = append(runs, item.request.WriteBase)
+	}
+	return runs
+}
+
+func (planner *basePlanner) listReplicas(request *backuppb.WorkRequest) (nodes []identity.NodeID) {
+	route := planner.writer.Routes.Find(request.WriteBase.Span.Start)
+	for _, replica := range route.GetShard().GetReplicas() {
+		nodes = append(nodes, replica.GetNode())
+		if uint32(replica.GetNode()) != route.LeaderNodeId { // Followers win ties.
+			nodes[0], nodes[len(nodes)-1] = nodes[len(nodes)-1], nodes[0]
+		}
+	}
+	return nodes
+}
+
+// prepareAttempt gives request a new stream, and the current timestamp.
+func (planner *basePlanner) prepareAttempt(request *backuppb.WorkRequest) *backuppb.WorkRequest {
+	request = proto.CloneOf(request)
+	run, writer := request.WriteBase, planner.writer
+	run.StartTimestamp, run.EndTimestamp = min(uint64(planner.held.GetLowestIn(run.Span.GetKeySpan())), planner.timestamp), planner.timestamp
+	run.Stream = string(repository.MakeBaseStream(hlc.Timestamp(run.EndTimestamp), uint64(writer.ClusterID), writer.Random.Uint64()))
+	return request
+}
+
+func (planner *basePlanner) addRun(request *backuppb.WorkRequest, response *backuppb.WorkResponse) *backuppb.WorkRequest {
+	planner.finishedRuns = append(planner.finishedRuns, response.Run)
+	if bytes.Equal(response.Run.Span.End, request.WriteBase.Span.End) {
+		return nil
+	}
+	next := proto.CloneOf(request)
+	next.WriteBase.Span = pb.NewSpan(keyspan.Span{Start: response.Run.Span.End, End: request.WriteBase.Span.End})
+	return next
+}
+
+// needsNewTimestamp reports whether the bases have left the history, and can start again. It maintains their hold.
+func (planner *basePlanner) needsNewTimestamp() bool {
+	writer, status := planner.writer, planner.writer.target.Status
+	isUnreadable := slices.ContainsFunc(slices.Concat(planner.work.queue, planner.work.active), func(item *workItem) bool {
+		return item.request.WriteBase.EndTimestamp == planner.timestamp && hasCode(item.err, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD)
+	})
+	switch hold := &planner.hold; {
+	case status.Repository.Schedule.EverySeconds > 0 || status.BaseTimestamp >= status.RequestedTimestamp:
+		hold.releaseHold(writer.Service)
+	case isUnreadable && hold.timestamp > planner.timestamp:
+		return uint64(writer.collector.lastSurveyed) >= hold.timestamp
+	case writer.collector.publishedThrough < writer.collector.lastSurveyed: // An unavailable shard must not delay the others' erasure.
+		return false
+	case isUnreadable || hold.timestamp != 0 && planner.work.findStall() == nil:
+		hold.createOrRenew(writer.Service)
+		return false
+	}
+	return isUnreadable
+}
+
+// updatePlan replaces the requests that are not in progress. hasChanged says that the catalog or the holds have.
+func (planner *basePlanner) updatePlan(hasChanged bool) error {
+	writer, status := planner.writer, planner.writer.target.Status
+	now, isUnreadable := writer.Loop.GetMonotonicTime(), planner.needsNewTimestamp()
+	isAwaited := status.BaseTimestamp < status.RequestedTimestamp && (hasChanged || planner.plannedRequest != status.RequestedTimestamp)
+	latest := uint64(writer.collector.lastSurveyed)
+	if now < planner.nextPlanTime && !isAwaited && !isUnreadable || latest == 0 || latest < status.RequestedTimestamp {
+		return nil
+	}
+	activeSince := hlc.Timestamp(latest).Add(-uploadIntervalCount * writer.Tuning.LedgerInterval)
+	policy := &basePolicy{
+		writerID: uint64(writer.ClusterID), requested: status.RequestedTimestamp, holds: writer.ledger.State.Settings.GetLegalHolds(),
+		every: time.Duration(status.Repository.Schedule.EverySeconds) * time.Second, now: hlc.Timestamp(latest),
+		history: writer.Purges.Holds.GetRetention().History, uploadTimeout: uploadIntervalCount * writer.Tuning.LedgerInterval,
+	}
+	if now >= planner.nextFullListTime {
+		activeSince, planner.nextFullListTime, planner.damage = 0, now+policy.uploadTimeout, nil
+	}
+	timestamp := planner.timestamp
+	err := writer.runBlocking(func() error {
+		damage, err := writer.ledger.AddChangeFiles(activeSince)
+		catalog := writer.ledger.State.Catalog
+		timestamp = max(timestamp, findNewestBase(catalog, policy.writerID))
+		if policy.every > 0 || isUnreadable || timestamp < policy.requested {
+			timestamp = latest
+		}
+		if policy.every == 0 && status.BaseTimestamp < policy.requested {
+			policy.requested = timestamp
+		} else if policy.every == 0 {
+			policy.requested = 0
+		}
+		planner.survey, planner.damage = policy.surveyCatalog(catalog), cmp.Or(damage, planner.damage)
+		return err
+	})
+	if err != nil {
+		return addURL(writer.getURL(), err)
+	}
+	planner.nextPlanTime, planner.plannedRequest = now+idleRoundCount*writer.Tuning.LedgerInterval/2, status.RequestedTimestamp
+	planner.timestamp, planner.held = timestamp, mapHolds(policy.holds)
+	planner.work.replaceQueue(planner.listRequests())
+	return nil
+}
+
+// listRequests returns one request for each shard's part of each due span that has the same holds.
+func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
+	var started []keyspan.Span
+	for _, run := range planner.listUnpublishedRuns() {
+		started = append(started, run.Span.GetKeySpan())
+	}
+	writer := planner.writer
+	for _, span := range subtractSpans(planner.survey.dueSpans, keyspan.Merge(started)) {
+		for _, region := range divideByHolds(span, planner.held) {
+			for _, segment := range writer.Routes.GetSegments(region.Span) {
+				run := &backuppb.Run{Span: pb.NewSpan(region.Intersect(segment.Span))}
+				requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
+			}
+		}
+	}
+	return requests
+}
+
+func (planner *basePlanner) describeCoverage(attachment *backuppb.Attachment) {
+	survey, status := planner.survey, attachment.Status
+	if survey == nil {
+		return
+	}
+	described := proto.CloneOf(survey.described)
+	described.Url, described.WriterClusterId = status.Repository.Url, uint64(planner.writer.ClusterID)
+	described.LedgerTimestamp, described.Schedule = status.Repository.LedgerTimestamp, status.Repository.Schedule
+	status.Repository, status.BaseTimestamp = described, max(status.BaseTimestamp, survey.baseTimestamp)
+	status.ShardCount, status.DueShardCount = 0, 0
+	for _, segment := range planner.writer.Routes.GetSegments(keyspan.Span{}) {
+		status.ShardCount++
+		if len(findOverlapping(survey.dueSpans, getOwnSpan, segment.Span)) > 0 {
+			status.DueShardCount++
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const maxListedPeriodCount, maxListedStaleBytes, maxListedStaleCount = 1000, 32 << 10, 20
+
+// basePolicy decides which spans need a base. It does no I/O.
+type basePolicy struct {
+	writerID uint64
+	// Every span needs a base at or above requested, unless that is zero.
+	requested uint64
+	holds     []*pb.Hold
+	now       hlc.Timestamp
+	// every is zero without a schedule.
+	every, history, uploadTimeout time.Duration
+}
+
+// baseSurvey is the result of a basePolicy.
+type baseSurvey struct {
+	dueSpans []keyspan.Span
+	// baseTimestamp is that of BackupStatus.
+	baseTimestamp uint64
+	coverage      repository.Coverage
+	described     *pb.Repository
+}
+
+func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
+	survey, held := &baseSurvey{coverage: repository.ComputeCoverage(catalog, keyspan.Span{})}, mapHolds(policy.holds)
+	survey.described = describeCatalog(catalog, survey.coverage)
+	if periods := survey.coverage.Periods; len(periods) > 0 {
+		survey.baseTimestamp = periods[len(periods)-1].EndTimestamp
+	}
+	for region := range repository.ListRegions(catalog, keyspan.Span{}) {
+		period, _ := region.FindPeriod(policy.writerID, uint64(hlc.MaxTimestamp))
+		survey.baseTimestamp = min(survey.baseTimestamp, period.Base.GetEndTimestamp())
+		if period.Base.GetEndTimestamp() < policy.requested || policy.every > 0 && policy.isScheduled(region, period, held.GetLowestIn(region.Span)) {
+			survey.dueSpans = append(survey.dueSpans, region.Span)
+		}
+	}
+	survey.dueSpans = keyspan.Merge(survey.dueSpans)
+	return survey
+}
+
+// isScheduled reports whether the base of period, the region's newest, is old, lacks held history, or cannot be continued.
+func (policy *basePolicy) isScheduled(region *repository.Region, period repository.Period, heldFrom hlc.Timestamp) bool {
+	covered := hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)
+	return hlc.Timestamp(period.Base.GetEndTimestamp()).Add(policy.every) <= policy.now || uint64(heldFrom) < period.Base.StartTimestamp ||
+		uint64(covered) < region.GetChangeEnd() || covered < min(heldFrom, policy.now.Add(-policy.history))
+}
+
+func findNewestBase(catalog *backuppb.Catalog, writerID uint64) (timestamp uint64) {
+	for _, run := range catalog.Runs {
+		if stream := repository.Stream(run.Stream); stream.IsBase() && stream.GetWriterID() == writerID {
+			timestamp = max(timestamp, run.EndTimestamp)
+		}
+	}
+	return timestamp
+}
+
+func describeCatalog(catalog *backuppb.Catalog, coverage repository.Coverage) *pb.Repository {
+	described := &pb.Repository{
+		Periods: coverage.Periods[max(0, len(coverage.Periods)-maxListedPeriodCount):], StaleSpans: limitStaleSpans(coverage.ListStaleSpans()),
+	}
+	firstSequences := map[string]uint64{}
+	for _, run := range slices.Backward(catalog.Runs) {
+		described.BaseRowCount, described.BaseRowBytes = described.BaseRowCount+run.RowCount, described.BaseRowBytes+run.RowBytes
+		described.BaseFileBytes, firstSequences[run.Stream] = described.BaseFileBytes+run.FileBytes, run.FirstSequence
+	}
+	for _, stream := range catalog.ChangeStreams {
+		described.ChangeFileCount += stream.LastSequence + 1 - max(firstSequences[stream.Name], 1)
+	}
+	return described
+}
+
+// limitStaleSpans returns the first of spans, which fit in a setting. The last is extended over the others, with their lowest timestamp.
+func limitStaleSpans(spans []*pb.StaleSpan) (limited []*pb.StaleSpan) {
+	byteCount := 0
+	for _, next := range spans {
+		if len(limited) < maxListedStaleCount && byteCount < maxListedStaleBytes {
+			limited, byteCount = append(limited, next), byteCount+next.SizeVT()
+			continue
+		}
+		last := &limited[len(limited)-1]
+		hull := keyspan.Span{Start: (*last).Span.Start, End: next.Span.End}
+		*last = &pb.StaleSpan{Span: pb.NewSpan(hull), Timestamp: min((*last).Timestamp, next.Timestamp)}
+	}
+	return limited
+}

@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/rowblock"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// saturationDivisor lowers the rate of a node that is short of CPU.
+const saturationDivisor = 4
+
+var fileBuilders = sync.Pool{New: func() any { return new(repository.FileBuilder) }}
+
+// handleWork accepts twice a dispatcher's requests, because each holds a file in memory.
+func (service *Service) handleWork(_ identity.NodeID, request *backuppb.WorkRequest, respond func(*backuppb.WorkResponse)) {
+	if service.workCount >= 2*maxNodeWorkCount {
+		respond(&backuppb.WorkResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%d files are in progress", service.workCount)})
+		return
+	}
+	service.workCount++
+	service.startTask(func(task *task) {
+		response := new(backuppb.WorkResponse)
+		opened, err := task.openRepository(request.Url, request.RepositoryId)
+		if err == nil {
+			err = addURL(request.Url, task.runWork(opened, request, response))
+		}
+		response.Error = convertError(err)
+		service.workCount--
+		respond(response)
+	})
+}
+
+func (task *task) runWork(opened *repository.Repository, request *backuppb.WorkRequest, response *backuppb.WorkResponse) (err error) {
+	switch {
+	case request.WriteBase != nil:
+		response.Run, err = task.writeBase(opened, request.WriteBase)
+	case request.VerifyFiles != nil:
+		err = task.runBlocking(func() error { return opened.VerifyFiles(request.VerifyFiles) })
+	case request.VerifyReceipts != "":
+		_, err = task.readReceiptFile(opened, request.VerifyReceipts)
+	case request.RestoreReceipts != "":
+		err = task.restoreReceiptFile(opened, request)
+	case request.FindFirstKey != nil:
+		response.FirstKey, err = task.findFirstKey(opened, request)
+	case request.RestoreRows != nil:
+		response.Run, err = task.restoreRows(opened, request)
+	}
+	return err
+}
+
+// trackUpload keeps the node's erasure watermark of span at or below timestamp until the result is called.
+// The caller then reads the history from timestamp on, which fails if the node has erased any of it.
+func (service *Service) trackUpload(span keyspan.Span, timestamp hlc.Timestamp) (finish func()) {
+	upload := &watermark.Span{Span: span, Timestamp: timestamp}
+	service.uploads = append(service.uploads, upload)
+	return func() {
+		service.uploads = slices.DeleteFunc(service.uploads, func(other *watermark.Span) bool { return other == upload })
+	}
+}
+
+func (service *Service) addUploadWatermarks(builder *watermark.Builder) {
+	for _, upload := range service.uploads {
+		builder.AddSpan(upload.Span, upload.Timestamp)
+	}
+}
+
+// baseWriter writes one run.
+type baseWriter struct {
+	*task
+	run     *backuppb.Run
+	builder *repository.FileBuilder
+	// query has the unread keys, unless isComplete is set.
+	query        lsm.HistoryQuery
+	isComplete   bool
+	finishUpload func()
+}
+
+// writeBase writes the first keys of requested, which it reads from the local replica.
+func (task *task) writeBase(opened *repository.Repository, requested *backuppb.Run) (_ *backuppb.Run, err error) {
+	run := proto.CloneOf(requested)
+	writer := &baseWriter{task: task, run: run, builder: fileBuilders.Get().(*repository.FileBuilder), query: lsm.HistoryQuery{
+		Span: run.Span.GetKeySpan(), Start: hlc.Timestamp(run.StartTimestamp), ReadTimestamp: hlc.Timestamp(run.EndTimestamp),
+		MaxBytes: task.Tuning.PageBytes,
+	}}
+	for run.FirstSequence = 1; run.LastSequence < runFileCount && !writer.isComplete && err == nil; {
+		err = writer.writeFile(opened)
+	}
+	fileBuilders.Put(writer.builder)
+	if err != nil && run.LastSequence > 0 { // The next pass of the expiry repeats a failure.
+		_ = task.runBlocking(func() error { return opened.RemoveStreams([]repository.Stream{repository.Stream(run.Stream)}) })
+	}
+	if writer.finishUpload != nil {
+		writer.finishUpload()
+	}
+	return run, err
+}
+
+func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {
+	writer.builder.Reset()
+	for pageCount := 0; pageCount < filePageCount && !writer.isComplete && err == nil; pageCount++ {
+		err = writer.addPage()
+	}
+	if err != nil {
+		return err
+	}
+	run := writer.run
+	run.LastSequence, run.FileBytes = run.LastSequence+1, run.FileBytes+uint64(writer.builder.GetByteCount())
+	name := repository.FileName{Stream: repository.Stream(run.Stream), Sequence: run.LastSequence, Timestamp: writer.query.ReadTimestamp}
+	return writer.runBlocking(func() error { return opened.WriteDataFile(name, writer.builder) })
+}
+
+// addPage adds one piece, at the node's rate. The run ends with its shard.
+func (writer *baseWriter) addPage() error {
+	now := writer.Loop.GetMonotonicTime()
+	duration := time.Duration(writer.Tuning.PageBytes) * time.Second / time.Duration(writer.Tuning.BytesPerSecond)
+	if writer.Executor.IsSaturated() {
+		duration *= saturationDivisor
+	}
+	writer.nextReadTime = max(writer.nextReadTime, now) + duration
+	if delay := writer.nextReadTime - duration - now; delay > 0 {
+		writer.sleep(delay)
+	}
+	query, local := writer.query, writer.Store.FindReplicaByKey(writer.query.Span.Start, false)
+	if local == nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the replica has moved")
+	}
+	query.Span = query.Span.Intersect(local.GetState().Descriptor.GetKeySpan())
+	machine, err := awaitResult(writer.task, func(done func(*shard.Machine, *pb.Error)) {
+		writer.Store.WaitForTimestamp(local.GetShardID(), query.Span, query.ReadTimestamp, done)
+	})
+	if err != nil {
+		return err
+	}
+	// A watermark below those of the node's files would count as a restored disk.
+	if writer.finishUpload == nil && machine.GetState().GetReadThreshold() <= query.Start {
+		writer.finishUpload = writer.trackUpload(query.Span, query.Start)
+	}
+	var covered keyspan.Span
+	previousBytes := writer.run.RowBytes
+	_ = writer.runBlocking(func() error {
+		covered, err = machine.VisitBasePage(query, writer.addRecord)
+		writer.builder.FinishPiece(covered, query.Start, query.ReadTimestamp)
+		return nil
+	})
+	if _, isRefusal := errors.AsType[*pb.Error](err); err != nil && !isRefusal {
+		writer.Store.Inspector.OnReadError(machine, err)
+	}
+	writer.stats.BackedUpBytes += writer.run.RowBytes - previousBytes
+	writer.run.Span = pb.NewSpan(keyspan.Span{Start: writer.run.Span.Start, End: covered.End})
+	writer.query.Span, writer.isComplete = keyspan.Span{Start: covered.End, End: query.Span.End}, bytes.Equal(covered.End, query.Span.End)
+	return err
+}
+
+func (writer *baseWriter) addRecord(record *rowblock.Record) {
+	writer.builder.AddRecord(record)
+	countRecord(writer.run, record)
+}
+
+func countRecord(run *backuppb.Run, record *rowblock.Record) {
+	if record.Kind == rowblock.Put {
+		run.RowCount, run.RowBytes = run.RowCount+1, run.RowBytes+uint64(len(record.Key)+len(record.Value))
+	}
+}

@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/rpc"
+)
+
+// maxNodeWorkCount is the number of requests that a dispatcher has in progress on one node.
+const maxNodeWorkCount = 4
+
+var workMethod = rpc.NewMethod[backuppb.WorkRequest, backuppb.WorkResponse](150).AsBulk()
+
+// workItem is a request that has not succeeded.
+type workItem struct {
+	request *backuppb.WorkRequest
+	// err is that of the last attempt.
+	err error
+}
+
+// dispatcher gives requests to the least busy of the nodes that can serve them, and repeats each until it succeeds.
+type dispatcher struct {
+	service       *Service
+	queue, active []*workItem
+	// listCandidates returns the nodes that should serve request. If it is nil or returns none, all can.
+	listCandidates func(request *backuppb.WorkRequest) []identity.NodeID
+	// prepareAttempt, unless it is nil, replaces a request before each attempt.
+	prepareAttempt func(*backuppb.WorkRequest) *backuppb.WorkRequest
+	// onSuccess returns the request that continues the work, or nil.
+	onSuccess func(*backuppb.WorkRequest, *backuppb.WorkResponse) *backuppb.WorkRequest
+
+	nodeLoads map[identity.NodeID]int
+	// progressTime is the monotonic time of the start or the last success.
+	progressTime time.Duration
+	isCancelled  bool
+}
+
+func (service *Service) newDispatcher() *dispatcher {
+	return &dispatcher{
+		service: service, nodeLoads: map[identity.NodeID]int{}, progressTime: service.Loop.GetMonotonicTime(),
+		onSuccess: func(*backuppb.WorkRequest, *backuppb.WorkResponse) *backuppb.WorkRequest { return nil },
+	}
+}
+
+// replaceQueue makes requests those that are not in progress.
+func (dispatcher *dispatcher) replaceQueue(requests []*backuppb.WorkRequest) {
+	dispatcher.queue = nil
+	for _, request := range requests {
+		dispatcher.queue = append(dispatcher.queue, &workItem{request: request})
+	}
+	dispatcher.sendRequests()
+}
+
+func (dispatcher *dispatcher) isFinished() bool {
+	return len(dispatcher.queue)+len(dispatcher.active) == 0
+}
+
+// findFailure returns the last error of an unfinished request for which matches is true, or nil.
+func (dispatcher *dispatcher) findFailure(matches func(error) bool) error {
+	for _, items := range [][]*workItem{dispatcher.active, dispatcher.queue} {
+		for _, item := range items {
+			if item.err != nil && matches(item.err) {
+				return item.err
+			}
+		}
+	}
+	return nil
+}
+
+// findStall returns an error of an unfinished request if none has succeeded recently, or nil.
+func (dispatcher *dispatcher) findStall() error {
+	service := dispatcher.service
+	return dispatcher.findFailure(func(error) bool {
+		return service.Loop.GetMonotonicTime()-dispatcher.progressTime > service.Tuning.LedgerInterval
+	})
+}
+
+// sendRequests starts what it can among the first requests. The owner also calls it periodically, because candidates change.
+func (dispatcher *dispatcher) sendRequests() {
+	if len(dispatcher.queue) == 0 || dispatcher.isCancelled {
+		return
+	}
+	nodes, loads := dispatcher.service.listActiveNodes(), dispatcher.nodeLoads
+	for index := 0; index < min(len(dispatcher.queue), 16*len(nodes)); index++ {
+		item, candidates := dispatcher.queue[index], []identity.NodeID(nil)
+		if dispatcher.listCandidates != nil {
+			candidates = dispatcher.listCandidates(item.request)
+		}
+		if len(candidates) == 0 {
+			candidates = nodes
+		}
+		node := slices.MinFunc(candidates, func(left, right identity.NodeID) int { return cmp.Compare(loads[left], loads[right]) })
+		if loads[node] < maxNodeWorkCount {
+			copy(dispatcher.queue[1:], dispatcher.queue[:index])
+			dispatcher.queue, index = dispatcher.queue[1:], index-1
+			dispatcher.sendRequest(node, item)
+		} else if len(candidates) == len(nodes) {
+			return
+		}
+	}
+}
+
+func (dispatcher *dispatcher) sendRequest(node identity.NodeID, item *workItem) {
+	service := dispatcher.service
+	if dispatcher.prepareAttempt != nil {
+		item.request = dispatcher.prepareAttempt(item.request)
+	}
+	dispatcher.active = append(dispatcher.active, item)
+	dispatcher.nodeLoads[node]++
+	workMethod.Call(service.Endpoint, node, item.request, service.Tuning.WorkTimeout, func(response *backuppb.WorkResponse, err error) {
+		dispatcher.active = slices.DeleteFunc(dispatcher.active, func(other *workItem) bool { return other == item })
+		dispatcher.nodeLoads[node]--
+		if response.GetError() != nil {
+			err = response.Error
+		}
+		if err != nil {
+			dispatcher.retryRequest(node, item, err)
+		} else if !dispatcher.isCancelled {
+			dispatcher.progressTime = service.Loop.GetMonotonicTime()
+			next := dispatcher.onSuccess(item.request, response)
+			if next != nil {
+				dispatcher.queue = slices.Insert(dispatcher.queue, 0, &workItem{request: next})
+			}
+		}
+		dispatcher.sendRequests()
+	})
+}
+
+// retryRequest counts node as busy for a while, so that another gets the request.
+func (dispatcher *dispatcher) retryRequest(node identity.NodeID, item *workItem, err error) {
+	item.err = fmt.Errorf("node %d: %w", node, err)
+	dispatcher.queue, dispatcher.nodeLoads[node] = append(dispatcher.queue, item), dispatcher.nodeLoads[node]+maxNodeWorkCount
+	dispatcher.service.Loop.Schedule(2*dispatcher.service.getPollInterval(), func() {
+		dispatcher.nodeLoads[node] -= maxNodeWorkCount
+		dispatcher.sendRequests()
+	})
+}
+
+// runRequests returns once each of requests has succeeded, or check has returned an error. It calls check periodically.
+func (task *task) runRequests(work *dispatcher, requests []*backuppb.WorkRequest, check func() error) (err error) {
+	for work.replaceQueue(requests); !work.isFinished() && err == nil; work.sendRequests() {
+		task.sleep(task.getPollInterval() / 4)
+		err = cmp.Or(work.findFailure(isPermanent), check())
+	}
+	work.isCancelled = true
+	return err
+}

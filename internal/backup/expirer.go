@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// passPauseFactor is the least ratio of the pause after a pass to its duration.
+const passPauseFactor = 4
+
+// expirer removes expired and unpublished files. A pass lists the repository, waits for an append, and then removes files.
+// That append makes every other writer discard its unpublished bases, so none of the listed ones can still be published by it.
+type expirer struct {
+	// listing waits for the append.
+	listing   *fileListing
+	isRunning bool
+	// startTime and nextTime are the monotonic times of the last and the next pass.
+	startTime, nextTime time.Duration
+	err                 error
+	// cleared and heldThrough are the result of the last pass.
+	cleared     *directorypb.Watermarks
+	heldThrough uint64
+}
+
+type fileListing struct {
+	// erased are the cluster's watermarks from before the listing. No node can upload history from below them.
+	erased  watermark.Map
+	streams []repository.Stream
+	expired *repository.ExpiredFiles
+}
+
+func (expirer *expirer) takeListing() (listing *fileListing) {
+	listing, expirer.listing = expirer.listing, nil
+	return listing
+}
+
+// advancePass follows a round. listing is not nil if that has appended its expiries.
+func (expirer *expirer) advancePass(writer *ledgerWriter, listing *fileListing) {
+	if now := writer.Loop.GetMonotonicTime(); listing != nil {
+		expirer.removeFiles(writer, listing)
+	} else if !expirer.isRunning && now >= expirer.nextTime {
+		expirer.isRunning, expirer.startTime = true, now
+		expirer.listFiles(writer)
+	}
+}
+
+func (expirer *expirer) finishPass(task *task, err error) {
+	now := task.Loop.GetMonotonicTime()
+	duration := max(now-expirer.startTime-task.Tuning.LedgerInterval, task.Tuning.LedgerInterval*3/4)
+	expirer.isRunning, expirer.err, expirer.nextTime = false, err, now+min(passPauseFactor*duration, 10*time.Minute)
+}
+
+func (expirer *expirer) listFiles(writer *ledgerWriter) {
+	opened, listing := writer.ledger.Repository, &fileListing{erased: writer.Directory.GetWatermarks()}
+	// The node's clock and its peers' must agree.
+	now := min(writer.Clock.GetPhysicalTime(), hlc.FromTime(writer.Loop.GetWallTime()))
+	cutoff := now.Add(-time.Duration(writer.target.Status.Repository.Schedule.KeepSeconds) * time.Second)
+	writer.startTask(func(task *task) {
+		err := task.runBlocking(func() (err error) {
+			listing.streams, err = opened.ListStreams()
+			if err == nil {
+				listing.expired, err = opened.FindExpiredFiles(listing.streams, cutoff)
+			}
+			return err
+		})
+		if err == nil {
+			expirer.listing = listing
+		} else {
+			expirer.finishPass(task, err)
+		}
+	})
+}
+
+func (expirer *expirer) removeFiles(writer *ledgerWriter, listing *fileListing) {
+	opened, ownRuns := writer.ledger.Repository, writer.bases.listUnpublishedRuns()
+	var abandoned []repository.Stream
+	var heldThrough uint64
+	remaining := watermark.NewBuilder(hlc.MaxTimestamp)
+	remaining.AddAllKeys(listing.expired.LowestRemaining)
+	_ = writer.runBlocking(func() error {
+		abandoned = slices.DeleteFunc(writer.ledger.SelectUnpublishedBases(listing.streams), func(stream repository.Stream) bool {
+			return slices.ContainsFunc(ownRuns, func(run *backuppb.Run) bool { return run.Stream == string(stream) })
+		})
+		for _, run := range slices.Concat(ownRuns, writer.ledger.State.Catalog.Runs) {
+			if repository.Stream(run.Stream).IsBase() && run.StartTimestamp < run.EndTimestamp {
+				remaining.AddSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.StartTimestamp))
+				heldThrough = max(heldThrough, run.EndTimestamp)
+			}
+		}
+		return nil
+	})
+	writer.startTask(func(task *task) {
+		var cleared *directorypb.Watermarks
+		err := task.runBlocking(func() error {
+			cleared = encodeWatermarks(watermark.ComputeMin(remaining.BuildMap(), listing.erased))
+			return cmp.Or(opened.RemoveExpiredFiles(listing.expired), opened.RemoveStreams(abandoned))
+		})
+		if err == nil {
+			expirer.cleared, expirer.heldThrough = cleared, heldThrough
+		}
+		expirer.finishPass(task, err)
+	})
+}
+
+// encodeWatermarks returns a lower bound of marks that takes at most a quarter of a setting.
+func encodeWatermarks(marks watermark.Map) *directorypb.Watermarks {
+	for _, bound := range []watermark.Map{marks, marks.Coarsen()} {
+		if encoded := directorypb.NewWatermarks(bound); encoded.SizeVT() <= directory.MaxSettingBytes/4 {
+			return encoded
+		}
+	}
+	return directorypb.NewWatermarks(watermark.Map{Base: marks.GetLowest()})
+}
+
+func (expirer *expirer) describeFiles(attachment *backuppb.Attachment) {
+	if expirer.cleared != nil {
+		attachment.Cleared, attachment.HeldThrough = expirer.cleared, expirer.heldThrough
+	}
+}

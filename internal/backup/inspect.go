@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// ListBackups describes a repository.
+func (service *Service) ListBackups(request *pb.ListBackupsRequest, done func(*pb.Repository, *pb.Error)) {
+	serveCall(service, done, func(task *task) (described *pb.Repository, _ error) {
+		url, err := parseURL(request.Url)
+		if err != nil {
+			return nil, err
+		}
+		source, err := task.loadSource(url, 0)
+		if err != nil {
+			return nil, err
+		}
+		err = task.runBlocking(func() error {
+			catalog, summary := source.State.Catalog, source.State.Summary
+			described = describeCatalog(catalog, repository.ComputeCoverage(catalog, keyspan.Span{}))
+			described.Url, described.WriterClusterId = url, summary.WriterClusterId
+			described.LedgerTimestamp, described.Schedule = summary.LedgerTimestamp, summary.Schedule
+			return nil
+		})
+		return described, err
+	})
+}
+
+// VerifyBackups gives each node a few requests to check files.
+func (service *Service) VerifyBackups(request *pb.VerifyBackupsRequest, done func(*pb.VerifyBackupsResponse, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.VerifyBackupsResponse, error) {
+		url, err := task.beginChange(request.Url)
+		if err != nil {
+			return nil, err
+		}
+		var response *pb.VerifyBackupsResponse
+		// A file may have expired since the ledger was loaded.
+		for attemptCount := 0; attemptCount == 0 || attemptCount < 3 && isPermanent(err); attemptCount++ {
+			response, err = task.verifyPage(url, request.PageToken, request.PageToken == "" || attemptCount > 0)
+		}
+		return response, err
+	})
+}
+
+func (task *task) verifyPage(url, pageToken string, isFirstPage bool) (*pb.VerifyBackupsResponse, error) {
+	source, err := task.loadSharedSource(url, isFirstPage)
+	if err != nil {
+		return nil, err
+	}
+	response, maxCount := new(pb.VerifyBackupsResponse), maxNodeWorkCount*max(len(task.listActiveNodes()), 1)
+	var page []*backuppb.WorkRequest
+	err = task.runBlocking(func() error {
+		requests, lastToken := source.listVerifyRequests(), ""
+		for _, token := range slices.Sorted(maps.Keys(requests)) {
+			next := requests[token]
+			switch fileCount := next.VerifyFiles.GetLastSequence() + 1 - next.VerifyFiles.GetFirstSequence(); {
+			case token <= pageToken:
+			case len(page) < maxCount:
+				next.Url, next.RepositoryId, response.VerifiedFileCount = url, source.GetID(), response.VerifiedFileCount+fileCount
+				page, lastToken = append(page, next), token
+			default:
+				response.RemainingFileCount, response.NextPageToken = response.RemainingFileCount+fileCount, lastToken
+			}
+		}
+		return addURL(url, source.damage)
+	})
+	if err != nil {
+		return nil, err
+	}
+	work := task.newDispatcher()
+	return response, task.runRequests(work, page, work.findStall)
+}
+
+// listVerifyRequests returns requests for all published files, by page token.
+func (source *source) listVerifyRequests() map[string]*backuppb.WorkRequest {
+	requests := map[string]*backuppb.WorkRequest{}
+	for _, file := range source.State.ReceiptFiles {
+		requests[file.Name] = &backuppb.WorkRequest{VerifyReceipts: file.Name}
+	}
+	sequences := map[string][2]uint64{}
+	for _, run := range source.State.Catalog.Runs {
+		bounds := sequences[run.Stream]
+		sequences[run.Stream] = [2]uint64{min(cmp.Or(bounds[0], run.FirstSequence), run.FirstSequence), max(bounds[1], run.LastSequence)}
+	}
+	for stream, bounds := range sequences {
+		for group := (bounds[0] - 1) / runFileCount; group*runFileCount < bounds[1]; group++ {
+			requests[fmt.Sprintf("%s/%010d", stream, group)] = &backuppb.WorkRequest{VerifyFiles: &backuppb.Run{
+				Stream: stream, FirstSequence: max(group*runFileCount+1, bounds[0]), LastSequence: min((group+1)*runFileCount, bounds[1]),
+			}}
+		}
+	}
+	return requests
+}

@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+)
+
+// idleRoundCount is the number of ledger intervals after which a segment is written only to advance ledger_timestamp.
+// It also separates the readings of the coverage, and the passes of the expiry.
+const idleRoundCount = 5
+
+// ledgerWriter appends to one loaded ledger, in rounds. It reads the cluster only after the ledger, and the append is
+// conditional on that ledger, so the segments of concurrent writers still describe ever later states.
+type ledgerWriter struct {
+	*task
+	// target is the copy of the attachment with which the round began.
+	target    *backuppb.Attachment
+	ledger    *repository.Ledger
+	collector *changeCollector
+	bases     *basePlanner
+	expirer   expirer
+	// appendTime is the monotonic time of the last append. hasAppended is set once one has succeeded, and hasFailed once one has not.
+	appendTime             time.Duration
+	hasAppended, hasFailed bool
+	finishedSyncCount      uint64
+}
+
+// writeLedger returns when the ledger must be loaded again, or the node should no longer write to it.
+func (task *task) writeLedger() {
+	writer := &ledgerWriter{task: task, target: task.attachment}
+	err := writer.openLedger()
+	if err != nil || !writer.isWriter() {
+		writer.publishStatus(err)
+		task.sleep(task.Tuning.LedgerInterval)
+		return
+	}
+	defer writer.bases.cancelWork()
+	for task.Directory.IsLeader() && task.attachment.GetId() == writer.target.Id && !writer.hasFailed {
+		writer.target = task.attachment
+		nextTime := task.Loop.GetMonotonicTime() + task.Tuning.LedgerInterval
+		err := writer.runRound()
+		writer.publishStatus(cmp.Or(err, writer.bases.getFailure(), writer.expirer.err))
+		for task.Loop.GetMonotonicTime() < nextTime && (err != nil || !writer.hasUrgentWork()) {
+			task.sleep(task.getPollInterval() / 4)
+			writer.bases.work.sendRequests()
+		}
+	}
+}
+
+func (writer *ledgerWriter) getURL() string { return writer.target.Status.Repository.Url }
+
+func (writer *ledgerWriter) isWriter() bool {
+	return writer.ledger.State.Summary.WriterClusterId == uint64(writer.ClusterID)
+}
+
+func (writer *ledgerWriter) hasUrgentWork() bool {
+	current := writer.attachment
+	return writer.collector.isBehind || writer.bases.isReadyToPublish() || current.GetRequestedSyncCount() != writer.target.RequestedSyncCount ||
+		current.GetStatus().GetRequestedTimestamp() != writer.target.Status.RequestedTimestamp
+}
+
+func (writer *ledgerWriter) openLedger() error {
+	ledger, err := writer.loadLedger(writer.getURL(), writer.target.RepositoryId)
+	if err != nil {
+		return err
+	} else if ledger.State.Sequence < writer.target.Sequence {
+		return fmt.Errorf("%s: the ledger has %d segments, but %d were written", writer.getURL(), ledger.State.Sequence, writer.target.Sequence)
+	}
+	if plans := writer.listPlansSince(ledger.State.Summary.WriterClusterId); len(plans) > 0 {
+		err = writer.succeedWriter(ledger, writer.getURL(), plans)
+		if err != nil {
+			return err
+		}
+	}
+	writer.ledger, writer.bases = ledger, newBasePlanner(writer)
+	writer.collector, err = newChangeCollector(writer.task, ledger)
+	return addURL(writer.getURL(), err)
+}
+
+// runRound publishes bases and expires files even while a shard is unavailable.
+func (writer *ledgerWriter) runRound() error {
+	previous := writer.ledger.State.Summary
+	segment := &backuppb.Segment{Summary: proto.CloneOf(previous)}
+	segment.Summary.Schedule = writer.target.Status.Repository.Schedule
+	markError := writer.collector.addMarks(segment)
+	err := cmp.Or(markError, writer.collector.addChanges(segment, writer.target.Status.RequestedTimestamp))
+	segment.Bases = writer.bases.takeFinishedRuns()
+	listing := writer.expirer.takeListing()
+	if listing != nil {
+		segment.Expiries = listing.expired.Expiries
+	}
+	isIdle := segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT() && listing == nil &&
+		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
+	now := writer.Loop.GetMonotonicTime()
+	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {
+		// A directory that was unmounted or replaced would accept the segment.
+		_, appendError := writer.openRepository(writer.getURL(), writer.target.RepositoryId)
+		if appendError == nil {
+			appendError = addURL(writer.getURL(), writer.appendSegment(writer.ledger, segment))
+		}
+		writer.appendTime, writer.hasAppended, writer.hasFailed = now, true, appendError != nil
+		if writer.hasFailed {
+			return appendError
+		}
+	}
+	writer.expirer.advancePass(writer, listing)
+	if markError != nil {
+		return markError
+	}
+	writer.finishedSyncCount = writer.target.RequestedSyncCount
+	return cmp.Or(err, writer.bases.updatePlan(len(segment.Bases)+len(segment.Expiries) > 0 || segment.Settings != nil))
+}
+
+// publishStatus copies the ledger's state and the round's error to the attachment, unless that is newer. The next round repeats a failure.
+func (writer *ledgerWriter) publishStatus(roundError error) {
+	message := convertError(roundError).GetMessage()
+	if message != "" && writer.target.Status.Error == "" {
+		writer.Logger.Warn("the backup makes no progress", "error", message)
+	}
+	update := func(attachment *backuppb.Attachment) *pb.Error {
+		if attachment.GetId() != writer.target.Id {
+			return pb.NewInvalidError("the repository was detached")
+		}
+		status := attachment.Status
+		status.Error = message
+		if writer.ledger == nil || writer.ledger.State.Sequence < attachment.Sequence {
+			return nil
+		}
+		status.IsFenced = status.IsFenced || !writer.isWriter()
+		if !status.IsFenced {
+			if plans := writer.listPlansSince(status.Repository.WriterClusterId); len(plans) > 0 {
+				start := plans.GetLastPlan().StartTimestamp
+				status.RequestedTimestamp, attachment.ChangeStartTimestamp = max(status.RequestedTimestamp, start), start
+				status.Repository.WriterClusterId = uint64(writer.ClusterID)
+			}
+			attachment.Sequence, status.Repository.LedgerTimestamp = writer.ledger.State.Sequence, writer.ledger.State.Summary.LedgerTimestamp
+			attachment.FinishedSyncCount = max(attachment.FinishedSyncCount, writer.finishedSyncCount)
+			writer.bases.describeCoverage(attachment)
+			writer.expirer.describeFiles(attachment)
+		}
+		return nil
+	}
+	updated := proto.CloneOf(writer.attachment)
+	failure := update(updated)
+	if failure == nil && !proto.Equal(updated, writer.attachment) {
+		_ = updateSetting(writer.task, attachmentSetting, nil, update)
+	}
+}

@@ -1,0 +1,276 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	restoreClosing       = pb.RestoreState_RESTORE_STATE_CLOSING
+	restoreCopyingLedger = pb.RestoreState_RESTORE_STATE_COPYING_LEDGER
+	restoreSplitting     = pb.RestoreState_RESTORE_STATE_SPLITTING
+	restoreCopyingRows   = pb.RestoreState_RESTORE_STATE_COPYING_ROWS
+	restoreOpening       = pb.RestoreState_RESTORE_STATE_OPENING
+	restoreComplete      = pb.RestoreState_RESTORE_STATE_COMPLETE
+	restoreCancelled     = pb.RestoreState_RESTORE_STATE_CANCELLED
+)
+
+// IsRestoring reports whether the node knows of an unfinished restore.
+func (service *Service) IsRestoring() bool {
+	return service.restore != nil && service.restore.Restore.State < restoreComplete
+}
+
+// CheckNoRestore returns UNAVAILABLE if the node knows of an unfinished restore.
+func (service *Service) CheckNoRestore() *pb.Error {
+	if service.IsRestoring() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cluster serves nothing until the restore is complete")
+	}
+	return nil
+}
+
+// RestoreCluster starts a restore. If the request repeats an unfinished one, that continues.
+func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done func(*pb.Restore, *pb.Error)) {
+	serveCall(service, done, func(task *task) (*pb.Restore, error) {
+		selected, err := task.validateSource(request.Source)
+		if err != nil {
+			return nil, err
+		} else if selected.Span != nil && request.TakeOver {
+			return nil, pb.NewInvalidError("a restore of a span cannot take over the repository")
+		}
+		canonical, previous, record := &pb.RestoreClusterRequest{Source: selected, TakeOver: request.TakeOver}, task.restore, task.restore
+		switch {
+		case previous == nil || previous.Restore.State == restoreCancelled:
+			record, err = task.makeRestoreRecord(canonical)
+		case !isSameRestore(previous, canonical) || !task.IsRestoring() && (request.IsDryRun || previous.FenceToken != request.Fence.GetToken()):
+			err = pb.NewInvalidError("a restore needs a new cluster, but %s has been or is being restored into this one", previous.Restore.Source.Url)
+		}
+		if err != nil || request.IsDryRun {
+			return record.GetRestore(), err
+		}
+		id := max(previous.GetId()+1, uint64(task.Clock.GetPhysicalTime()))
+		err = updateSetting(task, restoreSetting, newFencedChange(request.Fence), func(stored *backuppb.RestoreRecord) *pb.Error {
+			switch {
+			case stored.Id == previous.GetId() && record != previous && task.attachment == nil:
+				stored.Reset()
+				proto.Merge(stored, record)
+				stored.Id, stored.FenceToken = id, request.Fence.GetToken()
+			case isSameRestore(stored, canonical):
+				stored.Restore.HasFailed = false
+			default:
+				return pb.NewInvalidError("another restore or a backup has started")
+			}
+			return nil
+		})
+		return task.restore.GetRestore(), err
+	})
+}
+
+// isSameRestore reports whether request may have started record. It may leave the timestamp open.
+func isSameRestore(record *backuppb.RestoreRecord, request *pb.RestoreClusterRequest) bool {
+	request = proto.CloneOf(request)
+	request.Source.Timestamp = cmp.Or(request.Source.Timestamp, record.Request.GetSource().GetTimestamp())
+	return proto.Equal(record.Request, request)
+}
+
+// makeRestoreRecord checks the cluster and the repository, and changes neither.
+func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backuppb.RestoreRecord, error) {
+	err := task.checkUnused()
+	if err != nil {
+		return nil, err
+	}
+	source, err := task.loadSource(request.Source.Url, 0)
+	if err != nil {
+		return nil, err
+	}
+	record := &backuppb.RestoreRecord{RepositoryId: source.GetID(), Request: proto.CloneOf(request)}
+	err = task.runBlocking(func() (err error) {
+		record.Restore, _, err = source.planRestore(request.Source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
+	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
+	return record, task.probeNodes(source.url, source.GetID())
+}
+
+// checkUnused keeps a restore from closing any shard of a cluster that is in use. Each shard checks again when it closes.
+func (task *task) checkUnused() error {
+	isUsed := len(task.Purges.Holds.ListLegalHolds()) > 0 || task.attachment != nil
+	for _, surveyed := range task.surveyShards(1) {
+		if surveyed.Error != nil {
+			return surveyed.Error
+		}
+		isUsed = isUsed || surveyed.Survey.HasDeletesOrRules
+	}
+	for remaining := pb.NewSpan(keyspan.Span{}); remaining != nil && !isUsed; {
+		page, err := awaitResult(task, func(done func(*pb.ScanPage, *pb.Error)) {
+			scan := &pb.ScanRequest{Span: remaining, Limit: 1, KeysOnly: true}
+			task.Coordinator.Serve(&pb.Request{Scan: scan}, func(response *pb.Response) { done(response.Scan, response.Error) })
+		})
+		if err != nil {
+			return fmt.Errorf("look for a row in the cluster: %s", err.Error()) // Any failure of a read permits another attempt.
+		}
+		remaining, isUsed = page.RemainingSpan, page.RowCount > 0
+	}
+	if isUsed {
+		return pb.NewInvalidError("a restore needs a new cluster, but this one has been written to, or has holds or a repository; " +
+			"--live restores a span into a cluster that is in use")
+	}
+	return nil
+}
+
+// restoreStep is one attempt at the work of a restore's state. Each decision is stored before anything acts on it.
+type restoreStep struct {
+	*task
+	// record is the setting at the start of the attempt.
+	record *backuppb.RestoreRecord
+	source *source
+	// reportTime is the monotonic time from which progress is stored again.
+	reportTime time.Duration
+}
+
+// advanceRestore makes one attempt. A restore that cannot close the shards is cancelled, and one that fails later leaves them closed.
+func (task *task) advanceRestore() {
+	step := &restoreStep{task: task, record: task.restore}
+	if step.record.Restore.HasFailed {
+		return
+	}
+	state, err := step.record.Restore.State, step.runState()
+	if err == nil {
+		return
+	}
+	task.Logger.Warn("the restore makes no progress", "state", state, "error", err)
+	_ = step.updateRecord(func(record *backuppb.RestoreRecord) { // The next attempt repeats a failure.
+		switch restore := record.Restore; {
+		case state == restoreOpening && record.Timestamp == 0:
+		case state == restoreClosing && isPermanent(err):
+			restore.State, restore.Error = restoreOpening, convertError(err).Message
+		default:
+			restore.HasFailed, restore.Error = isPermanent(err), convertError(err).Message
+		}
+	})
+	task.sleep(task.Tuning.LedgerInterval / 2)
+}
+
+func (step *restoreStep) runState() (err error) {
+	restore := step.record.Restore
+	if restore.State == restoreOpening && step.record.Timestamp == 0 {
+		return step.openShards(restoreCancelled)
+	} else if restore.State == restoreClosing {
+		err = step.logRestore(&shardpb.Restore{Id: step.record.Id, Step: shardpb.Restore_STEP_CLOSE, Span: pb.NewSpan(keyspan.Span{})})
+	}
+	if err == nil {
+		step.source, err = step.loadSource(restore.Source.Url, step.record.RepositoryId)
+	}
+	switch {
+	case err != nil:
+		return err
+	case restore.State == restoreClosing:
+		return step.fixLedger()
+	case restore.State == restoreCopyingLedger:
+		return runInOrder(step.copyHolds, step.copyMarks, step.copyReceipts, step.copyRules, step.finishState)
+	case restore.State == restoreSplitting:
+		return runInOrder(step.splitAtRows, step.finishState)
+	case restore.State == restoreCopyingRows:
+		return runInOrder(step.copyRows, step.finishState)
+	}
+	return runInOrder(step.copySettings, step.attachSource, func() error { return step.openShards(restoreComplete) })
+}
+
+func runInOrder(operations ...func() error) (err error) {
+	for index := 0; index < len(operations) && err == nil; index++ {
+		err = operations[index]()
+	}
+	return err
+}
+
+func (task *task) logRestore(command *shardpb.Restore) error {
+	_, err := awaitResult(task, func(done func(hlc.Timestamp, *pb.Error)) { task.Coordinator.LogRestore(command, done) })
+	return err
+}
+
+// checkState fails if current is past the step's state.
+func (step *restoreStep) checkState(current *backuppb.RestoreRecord) *pb.Error {
+	if current.GetId() != step.record.Id || current.Restore.State != step.record.Restore.State {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the restore has left the state %s", step.record.Restore.State)
+	}
+	return nil
+}
+
+// confirmState succeeds if the restore was in the step's state after the call began.
+func (step *restoreStep) confirmState() error {
+	return step.awaitCall(func(done func(*pb.Error)) {
+		step.Directory.SyncRecords(func(failure *pb.Error) { done(cmp.Or(failure, step.checkState(step.restore))) })
+	})
+}
+
+func (step *restoreStep) updateRecord(change func(*backuppb.RestoreRecord)) error {
+	return updateSetting(step.task, restoreSetting, nil, func(record *backuppb.RestoreRecord) *pb.Error {
+		failure := step.checkState(record)
+		if failure == nil {
+			change(record)
+		}
+		return failure
+	})
+}
+
+func enterNextState(record *backuppb.RestoreRecord) {
+	record.Restore.State, record.Restore.Error, record.FinishedSpans = record.Restore.State+1, "", nil
+}
+
+func (step *restoreStep) finishState() error { return step.updateRecord(enterNextState) }
+
+// fixLedger chooses the ledger's state that the restore applies, after a take-over has made it final.
+func (step *restoreStep) fixLedger() error {
+	ledger := step.source.Ledger
+	_, err := step.makePlan()
+	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
+		err = runInOrder(step.confirmState, func() error { return step.takeOver(step.source, nil) })
+	}
+	if err != nil {
+		return err
+	}
+	return step.updateRecord(func(record *backuppb.RestoreRecord) {
+		enterNextState(record)
+		record.Restore.LedgerTimestamp, record.LedgerSequence = ledger.State.Summary.LedgerTimestamp, ledger.State.Sequence
+		record.Timestamp, record.RequestTimestampBound = uint64(ledger.GetHighestTimestamp()+1), ledger.State.Summary.RequestTimestampBound
+	})
+}
+
+// takeOver appends a segment, which fails if the previous writer has appended since source was loaded, and makes its later appends fail.
+func (task *task) takeOver(source *source, marks []*backuppb.PurgeMark) error {
+	summary := proto.CloneOf(source.State.Summary)
+	if summary.WriterClusterId == uint64(task.ClusterID) {
+		return nil
+	}
+	summary.WriterClusterId = uint64(task.ClusterID)
+	segment := &backuppb.Segment{Summary: summary, Catalog: source.State.Catalog, Marks: marks}
+	return addURL(source.url, task.appendSegment(source.Ledger, segment))
+}
+
+func (step *restoreStep) openShards(finalState pb.RestoreState) error {
+	err := step.logRestore(&shardpb.Restore{
+		Id: step.record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}),
+		Timestamp: step.record.Timestamp, RequestThreshold: step.record.RequestTimestampBound,
+	})
+	if err != nil {
+		return err
+	}
+	return step.updateRecord(func(record *backuppb.RestoreRecord) {
+		record.Restore.State = finalState
+		if finalState == restoreComplete {
+			record.Restore.Error = ""
+		}
+	})
+}

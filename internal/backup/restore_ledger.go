@@ -1,0 +1,264 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge/receipt"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// These parts of a restore copy the ledger into the closed cluster. Each may be repeated.
+
+func getPartSpan(part *backuppb.RestorePart) keyspan.Span { return part.Span.GetKeySpan() }
+
+// selectHolds returns the parts of holds in span. Each starts no earlier than the history of its bases.
+func selectHolds(holds []*pb.Hold, span keyspan.Span, plan *repository.Plan) (selected []*pb.Hold) {
+	for _, recorded := range holds {
+		held := recorded.Span.GetKeySpan().Intersect(span)
+		if held.IsEmpty() {
+			continue
+		}
+		hold := proto.CloneOf(recorded)
+		for _, part := range findOverlapping(plan.Parts, getPartSpan, held) {
+			hold.Timestamp = max(hold.Timestamp, part.Base.StartTimestamp)
+		}
+		hold.Span, selected = pb.NewSpan(held), append(selected, hold)
+	}
+	return selected
+}
+
+// copyHolds also gives the held keys shards of their own, and lowers their GC thresholds.
+func (step *restoreStep) copyHolds() error {
+	plan, err := step.makePlan()
+	if err != nil {
+		return err
+	}
+	holds := selectHolds(step.source.State.Settings.GetLegalHolds(), step.record.Restore.Source.Span.GetKeySpan(), plan)
+	err = step.awaitCall(func(done func(*pb.Error)) {
+		step.Purges.Holds.RestoreHolds(holds, func() *pb.Error { return step.checkState(step.restore) }, done)
+	})
+	held := mapHolds(step.Purges.Holds.ListLegalHolds())
+	if err != nil || len(held.Lagging) == 0 {
+		return err
+	}
+	var bounds [][]byte
+	for _, region := range held.Lagging {
+		bounds = append(bounds, region.Start, region.End)
+	}
+	err = step.splitShards(bounds)
+	for _, region := range held.Lagging {
+		if err == nil {
+			command := newAddCommand(step.record, region.Span)
+			command.Timestamp, command.IsHeld = uint64(region.Timestamp), true
+			err = step.logRestore(command)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return step.awaitCall(func(done func(*pb.Error)) { step.Directory.LowerWatermarks(held.GetLowest(), done) })
+}
+
+func newAddCommand(record *backuppb.RestoreRecord, span keyspan.Span) *shardpb.Restore {
+	return &shardpb.Restore{
+		Id: record.Id, Step: shardpb.Restore_STEP_ADD, Span: pb.NewSpan(span), Timestamp: record.Timestamp, AfterTimestamp: record.Timestamp,
+	}
+}
+
+func convertMarks(recorded []*backuppb.PurgeMark) (marks []receipt.Mark) {
+	for _, mark := range recorded {
+		marks = append(marks, receipt.Mark{PurgeID: mark.PurgeId, State: mark.State})
+	}
+	return marks
+}
+
+func (step *restoreStep) copyMarks() error {
+	return runInOrder(func() error { return step.storeMarks(convertMarks(step.source.State.Marks)) }, func() error {
+		return step.awaitCall(func(done func(*pb.Error)) {
+			step.Purges.Receipts.RaiseExpiryBound(hlc.Timestamp(step.source.State.Summary.ExpiredThrough), done)
+		})
+	})
+}
+
+func (task *task) storeMarks(marks []receipt.Mark) error {
+	return task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreMarks(marks, done) })
+}
+
+// readMarks returns the marked state of each purge that has one, by ID.
+func (task *task) readMarks() (map[string]pb.PurgeState, error) {
+	marks, err := task.newReceiptCatalog().ListMarks(task.ctx)
+	states := map[string]pb.PurgeState{}
+	for _, mark := range marks {
+		states[mark.PurgeID] = mark.State
+	}
+	return states, err
+}
+
+func (step *restoreStep) newWorkRequest() *backuppb.WorkRequest {
+	record, selected := step.record, step.record.Restore.Source
+	return &backuppb.WorkRequest{Url: selected.Url, RepositoryId: record.RepositoryId, Record: &backuppb.RestoreRecord{
+		Id: record.Id, LedgerSequence: record.LedgerSequence, Timestamp: record.Timestamp, Restore: &pb.Restore{Source: selected},
+	}}
+}
+
+func (step *restoreStep) copyReceipts() error {
+	var requests []*backuppb.WorkRequest
+	for _, file := range step.source.State.ReceiptFiles {
+		request := step.newWorkRequest()
+		request.RestoreReceipts, requests = file.Name, append(requests, request)
+	}
+	err := step.runWithProgress(step.newDispatcher(), requests, func(*backuppb.RestoreRecord) {})
+	if err != nil {
+		return err
+	}
+	return step.restoreReceipts(step.source.State.Receipts, step.record)
+}
+
+func (task *task) readReceiptFile(opened *repository.Repository, name string) (receipts []*backuppb.LedgerReceipt, err error) {
+	err = task.runBlocking(func() (err error) {
+		receipts, err = opened.ReadReceiptFile(name)
+		return err
+	})
+	return receipts, err
+}
+
+func (task *task) restoreReceiptFile(opened *repository.Repository, request *backuppb.WorkRequest) error {
+	receipts, err := task.readReceiptFile(opened, request.RestoreReceipts)
+	if err != nil {
+		return err
+	}
+	return task.restoreReceipts(receipts, request.Record)
+}
+
+// restoreReceipts stores those of recorded that the restore applies, and marks those that it undoes.
+func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *backuppb.RestoreRecord) error {
+	states, err := task.readMarks()
+	_, expiredThrough, expiryError := task.newReceiptCatalog().ReadExpiryBounds(task.ctx)
+	err = cmp.Or(err, expiryError, task.awaitCall(task.Directory.SyncRecords))
+	selected, holds := record.Restore.Source, task.Purges.Holds.ListLegalHolds()
+	for batch := range divideBatches(recorded, (*backuppb.LedgerReceipt).SizeVT, task.Tuning.PageBytes/4) {
+		var receipts []*shardpb.Receipt
+		var marks []receipt.Mark
+		claims := map[string][]byte{}
+		for _, next := range batch {
+			purge := next.Receipt.ToPurge()
+			if next.Sequence > record.LedgerSequence || !purge.OverlapsSpan(selected.Span.GetKeySpan()) {
+				continue
+			}
+			receipts = append(receipts, next.Receipt)
+			// The name of a purge that was given up, or whose receipt had expired, may belong to a later one.
+			if states[purge.Id] != pb.PurgeState_PURGE_STATE_GIVEN_UP && (purge.CommitTimestamp > uint64(expiredThrough) || purge.IsHeldBy(holds)) {
+				claims[purge.Id] = next.Claim
+			}
+			if slices.Contains(selected.UndonePurges, purge.Id) || slices.Contains(selected.UndonePurges, purge.PolicyId) {
+				if purge.PolicyId == "" || purge.CommitTimestamp > selected.Timestamp {
+					marks = append(marks, receipt.Mark{PurgeID: purge.Id, State: pb.PurgeState_PURGE_STATE_UNDONE})
+				}
+			}
+		}
+		if err == nil {
+			err = task.storeMarks(marks)
+		}
+		if err == nil {
+			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreReceipts(receipts, claims, done) })
+		}
+	}
+	return err
+}
+
+// copyRules makes an undone policy keep its rows forever, under a new ID.
+func (step *restoreStep) copyRules() (err error) {
+	selected := step.record.Restore.Source
+	var rules *backuppb.SpanRules
+	_ = step.runBlocking(func() error {
+		rules = step.source.ListRules(selected.Span.GetKeySpan())
+		return nil
+	})
+	for _, policy := range rules.Policies {
+		if slices.Contains(selected.UndonePurges, policy.Id) {
+			policy.KeepSeconds, policy.Timestamp = 0, step.record.Timestamp
+		}
+	}
+	return runInOrder(func() error {
+		return logRules(step, rules.Seals, func(command *shardpb.Restore, batch []*pb.NamedSeal) { command.Seals = batch })
+	}, func() error {
+		return logRules(step, rules.Policies, func(command *shardpb.Restore, batch []*pb.RetentionPolicy) { command.Policies = batch })
+	})
+}
+
+type spanRule interface {
+	GetSpan() *pb.Span
+	SizeVT() int
+}
+
+func logRules[Rule spanRule](step *restoreStep, rules []Rule, setRules func(*shardpb.Restore, []Rule)) error {
+	for batch := range divideBatches(rules, Rule.SizeVT, step.Tuning.PageBytes/16) {
+		var spans []*pb.Span
+		for _, rule := range batch {
+			spans = append(spans, rule.GetSpan())
+		}
+		command := newAddCommand(step.record, shardpb.GetHull(shardpb.MergeSpans(spans)))
+		setRules(command, batch)
+		err := step.logRestore(command)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceSetting fails if the setting changes after the restore has left the step's state.
+func (step *restoreStep) replaceSetting(name string, value []byte) error {
+	return runInOrder(step.confirmState, func() error {
+		return step.awaitCall(func(done func(*pb.Error)) {
+			if failure := step.checkState(step.restore); failure != nil {
+				done(failure)
+			} else {
+				step.Directory.ReplaceSetting(name, value, done)
+			}
+		})
+	})
+}
+
+func (step *restoreStep) copySettings() (err error) {
+	for _, setting := range step.source.State.Settings.GetValues() {
+		if err == nil && len(setting.Value) > 0 && slices.Contains(copiedSettings, string(setting.Key)) {
+			err = step.replaceSetting(string(setting.Key), setting.Value)
+		}
+	}
+	if err == nil {
+		err = step.awaitCall(step.Access.WaitForRoles)
+	}
+	if err == nil {
+		err = step.awaitCall(step.Purges.Limits.LogLimits)
+	}
+	return err
+}
+
+// attachSource records the marks of a take-over in the ledger, and requests new bases.
+func (step *restoreStep) attachSource() error {
+	if !step.record.Restore.TakeOver {
+		return nil
+	}
+	ledger := step.source.Ledger
+	segment, isWriter := &backuppb.Segment{Summary: ledger.State.Summary}, ledger.State.Summary.WriterClusterId == uint64(step.ClusterID)
+	err := (&changeCollector{task: step.task, ledger: ledger}).addMarks(segment)
+	if err == nil && isWriter {
+		err = addURL(step.source.url, step.appendSegment(ledger, segment))
+	}
+	if err != nil {
+		return err
+	}
+	attachment := step.newAttachment(step.source.url, ledger)
+	attachment.Status.IsFenced = !isWriter
+	attachment.Status.RequestedTimestamp, attachment.ChangeStartTimestamp = step.record.Timestamp, step.record.Timestamp
+	return step.replaceSetting(attachmentSetting, shardpb.MustMarshal(attachment))
+}

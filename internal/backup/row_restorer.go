@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/rowblock"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+const (
+	// maxCommandCount is the number of commands of one request that are being replicated.
+	maxCommandCount = 3
+	// changePageCount limits the memory of one request's changes, in units of Tuning.PageBytes.
+	changePageCount = 128
+)
+
+// rowRestorer writes the rows of one part to the closed shards.
+type rowRestorer struct {
+	*task
+	record *backuppb.RestoreRecord
+	reader *repository.RowReader
+	// requestIDs has those of the purges whose range deletes a held part can have in its files, by commit timestamp.
+	requestIDs map[hlc.Timestamp]tombstone.RequestID
+	// lastEnd ends the last command. The bounds come from restored keys, so that no purged key reaches a log.
+	lastEnd []byte
+	// activeCount is the number of commands in progress, and onResult resumes the task if it waits for one.
+	activeCount int
+	onResult    func(*pb.Error)
+	err         error
+}
+
+// openPart reads the purges from the cluster's receipts, which are the ledger's by now.
+func (task *task) openPart(opened *repository.Repository, request *backuppb.WorkRequest, part *backuppb.RestorePart) (*rowRestorer, error) {
+	restorer := &rowRestorer{task: task, record: request.Record, requestIDs: map[hlc.Timestamp]tombstone.RequestID{}}
+	query := repository.RowQuery{
+		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: changePageCount * task.Tuning.PageBytes,
+	}
+	states, err := task.readMarks()
+	if err != nil {
+		return nil, err
+	}
+	addReceipt := func(receipt *shardpb.Receipt) {
+		restorer.requestIDs[hlc.Timestamp(receipt.CommitTimestamp)] = shardpb.ConvertRequestID(receipt.Id)
+		if receipt.CommitTimestamp > part.Timestamp && states[receipt.GetPurgeID()] != pb.PurgeState_PURGE_STATE_UNDONE {
+			query.Purges = appendTombstones(query.Purges, receipt, getPartSpan(part))
+		}
+	}
+	after := hlc.Timestamp(min(part.Timestamp, cmp.Or(request.HoldTimestamp, part.Timestamp)))
+	err = task.awaitCall(func(done func(*pb.Error)) {
+		task.Purges.Receipts.VisitOverlappingParts(getPartSpan(part), after, addReceipt, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return restorer, task.runBlocking(func() (err error) {
+		restorer.reader, err = opened.OpenRows(query)
+		return err
+	})
+}
+
+// appendTombstones appends the deletes of receipt that overlap span.
+func appendTombstones(tombstones []tombstone.Tombstone, receipt *shardpb.Receipt, span keyspan.Span) []tombstone.Tombstone {
+	addSpan := func(deleted keyspan.Span, cutoff uint64) {
+		if deleted.Overlaps(span) {
+			tombstones = append(tombstones, tombstone.Tombstone{
+				ID: shardpb.ConvertRequestID(receipt.Id), Span: deleted, RuleVersion: tombstone.CurrentRuleVersion,
+				Cutoff: hlc.Timestamp(cutoff), Commit: hlc.Timestamp(receipt.CommitTimestamp),
+			})
+		}
+	}
+	for _, deleted := range receipt.Spans {
+		addSpan(deleted.GetKeySpan(), receipt.Cutoff)
+	}
+	for _, key := range receipt.Keys {
+		addSpan(keyspan.FromKey(key), receipt.CommitTimestamp-1)
+	}
+	return tombstones
+}
+
+func (task *task) findFirstKey(opened *repository.Repository, request *backuppb.WorkRequest) (key []byte, _ error) {
+	restorer, err := task.openPart(opened, request, request.FindFirstKey)
+	if err != nil {
+		return nil, err
+	}
+	err = task.runBlocking(func() error {
+		records, err := restorer.reader.ReadRecords(1)
+		first, _ := rowblock.CutRecords(records, 1, 1)
+		return cmp.Or(err, rowblock.VisitRecords(first, func(record *rowblock.Record) { key = bytes.Clone(record.Key) }))
+	})
+	return key, err
+}
+
+// restoreRows returns once none of its commands is in progress.
+func (task *task) restoreRows(opened *repository.Repository, request *backuppb.WorkRequest) (*backuppb.Run, error) {
+	restorer, err := task.openPart(opened, request, request.RestoreRows)
+	if err != nil {
+		return nil, err
+	}
+	reader := restorer.reader
+	run := &backuppb.Run{Span: pb.NewSpan(reader.Span)}
+	for isComplete := false; !isComplete && err == nil && restorer.err == nil; {
+		var commands []*shardpb.Restore
+		err = task.runBlocking(func() error {
+			records, err := reader.ReadRecords(task.Tuning.PageBytes)
+			commands, isComplete = restorer.makeCommands(records, run), len(records) == 0
+			return err
+		})
+		for index := 0; index < len(commands) && err == nil; index++ {
+			restorer.sendCommand(commands[index])
+		}
+	}
+	getBytes := func(next tombstone.Tombstone) int { return len(next.Span.Start) + len(next.Span.End) + 64 }
+	for batch := range divideBatches(reader.ListHeldTombstones(), getBytes, task.Tuning.PageBytes) {
+		for index, next := range batch {
+			batch[index].ID = cmp.Or(next.ID, restorer.requestIDs[next.Commit])
+		}
+		command := restorer.newCommand(reader.Span)
+		command.Tombstones = tombstone.AppendEncoded(nil, batch)
+		restorer.sendCommand(command)
+	}
+	restorer.waitForCommands(0)
+	task.stats.RestoredBytes += run.RowBytes
+	return run, cmp.Or(err, restorer.err)
+}
+
+func (restorer *rowRestorer) newCommand(span keyspan.Span) *shardpb.Restore {
+	command := newAddCommand(restorer.record, span)
+	if held := restorer.reader.HoldTimestamp; held != 0 {
+		command.Timestamp, command.IsHeld = uint64(held), true
+	}
+	return command
+}
+
+// makeCommands also adds the sizes of records, which are well formed, to run.
+func (restorer *rowRestorer) makeCommands(records []byte, run *backuppb.Run) (commands []*shardpb.Restore) {
+	for len(records) > 0 {
+		var block, lastKey []byte
+		start := restorer.lastEnd
+		block, records = rowblock.CutRecords(records, 2*restorer.Tuning.PageBytes, math.MaxInt)
+		_ = rowblock.VisitRecords(block, func(record *rowblock.Record) {
+			if lastKey == nil && (start == nil || bytes.Compare(record.Key, start) < 0) {
+				start = record.Key
+			}
+			lastKey = record.Key
+			countRecord(run, record)
+		})
+		restorer.lastEnd = keyspan.GetSuccessor(lastKey)
+		command := restorer.newCommand(keyspan.Span{Start: start, End: restorer.lastEnd})
+		command.Records, commands = block, append(commands, command)
+	}
+	return commands
+}
+
+func (restorer *rowRestorer) sendCommand(command *shardpb.Restore) {
+	restorer.waitForCommands(maxCommandCount - 1)
+	if restorer.err != nil {
+		return
+	}
+	restorer.activeCount++
+	restorer.Coordinator.LogRestore(command, func(_ hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			restorer.err = failure
+		}
+		resume := restorer.onResult
+		restorer.activeCount, restorer.onResult = restorer.activeCount-1, nil
+		if resume != nil {
+			resume(nil)
+		}
+	})
+}
+
+func (restorer *rowRestorer) waitForCommands(maxCount int) {
+	for restorer.activeCount > maxCount {
+		_ = restorer.awaitCall(func(done func(*pb.Error)) { restorer.onResult = done })
+	}
+}

@@ -1,0 +1,260 @@
+// Package backup writes a cluster's ledger and rows to a repository, and restores them. journal/backups.md has the design.
+//
+// Two settings of the directory hold what the cluster should do. The directory's leader carries that out, and gives the
+// files to all nodes. A deposed leader may continue for any time, so each of its steps is conditional or harmless.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+const (
+	attachmentSetting, restoreSetting = catalog.BackupSetting, "restore"
+
+	// DefaultBytesPerSecond is the default of Tuning.BytesPerSecond.
+	DefaultBytesPerSecond = 128 << 20
+
+	filePageCount, runFileCount = 16, 16
+)
+
+// Tuning holds a node's parameters. A zero field takes its default, and only simulations set any but the first.
+type Tuning struct {
+	// BytesPerSecond limits how fast the node reads versions for a backup.
+	BytesPerSecond int64
+	// PageBytes is the size of the keys and values in a piece of a base, and in a command of a restore.
+	// A file of a base has filePageCount pieces, and a run has runFileCount files.
+	PageBytes int
+	// LedgerInterval separates the rounds of the ledger, and CheckpointInterval is the number of segments between checkpoints.
+	LedgerInterval     time.Duration
+	CheckpointInterval uint64
+	// WorkTimeout limits one request for work on files.
+	WorkTimeout time.Duration
+	OpenStore   func(ctx context.Context, url string) (objectstore.Store, error)
+}
+
+// Options configures a Service.
+type Options struct {
+	ClusterID identity.ClusterID
+	Tuning    Tuning
+
+	Loop        env.Loop
+	Executor    env.Executor
+	Clock       *hlc.Clock
+	Endpoint    *rpc.Endpoint
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Purges      *purge.Service
+	Access      *access.Gate
+	Routes      *routing.Cache
+	Random      *rand.Rand
+	Logger      *slog.Logger
+}
+
+// Stats counts the keys and values that a node has written to backups, and read from them.
+type Stats struct {
+	BackedUpBytes, RestoredBytes uint64
+	// UploadCount is the number of uploads in progress.
+	UploadCount int
+}
+
+// Service is one node's part of backup and restore. It belongs to the node's loop.
+type Service struct {
+	Options
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  map[*task]struct{}
+	// attachment and restore are the node's immutable copies of the settings. Each is nil while its setting is unset.
+	attachment *backuppb.Attachment
+	restore    *backuppb.RestoreRecord
+	isDriving  bool
+	// lastStore is the store at lastURL, with its connections.
+	lastStore objectstore.Store
+	lastURL   string
+	// sharedSource is the last result of loadSharedSource, or nil. sourceUseCount counts those calls.
+	sharedSource   *source
+	sourceUseCount uint64
+	// workCount is the number of work requests in progress, and nextReadTime the monotonic time from which they may read a page.
+	workCount    int
+	nextReadTime time.Duration
+	stats        Stats
+	// uploads has the keys and the lowest timestamp of each file that the node is writing.
+	uploads []*watermark.Span
+}
+
+// New returns a service that does nothing until one of its settings is set. It is called before the loop runs.
+func New(options Options) *Service {
+	tuning := &options.Tuning
+	tuning.BytesPerSecond, tuning.PageBytes = cmp.Or(tuning.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(tuning.PageBytes, 1<<20)
+	tuning.LedgerInterval, tuning.CheckpointInterval = cmp.Or(tuning.LedgerInterval, 2*time.Second), cmp.Or(tuning.CheckpointInterval, 128)
+	tuning.WorkTimeout = cmp.Or(tuning.WorkTimeout, 10*time.Minute)
+	if tuning.OpenStore == nil {
+		tuning.OpenStore = objectstore.Open
+	}
+	service := &Service{Options: options, tasks: map[*task]struct{}{}}
+	service.ctx, service.cancel = context.WithCancel(context.Background())
+	options.Store.Watermarks.AddSource(service.addUploadWatermarks)
+	workMethod.Handle(options.Endpoint, service.handleWork)
+	watchSetting(service, attachmentSetting, &service.attachment)
+	watchSetting(service, restoreSetting, &service.restore)
+	return service
+}
+
+// CancelRequests ends the node's requests to S3, so that the executor can stop. It may run on any goroutine.
+func (service *Service) CancelRequests() { service.cancel() }
+
+// Close releases the tasks. The loop and the executor must have stopped.
+func (service *Service) Close() {
+	service.cancel()
+	for task := range service.tasks {
+		task.stop()
+	}
+}
+
+// GetStats returns the current counters.
+func (service *Service) GetStats() Stats {
+	stats := service.stats
+	stats.UploadCount = len(service.uploads)
+	return stats
+}
+
+func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service, name string, destination *Pointer) {
+	service.Directory.WatchSetting(name, func(encoded []byte) {
+		if len(encoded) == 0 {
+			*destination = nil
+			return
+		}
+		value := Pointer(new(Value))
+		err := value.UnmarshalVT(encoded)
+		if err != nil {
+			service.Logger.Error("a setting cannot be decoded, so the previous one stays in effect", "setting", name, "error", err)
+			return
+		}
+		*destination = value
+		if !service.isDriving {
+			service.isDriving = true
+			service.Loop.Post(func() { service.startTask((*task).driveCluster) })
+		}
+	})
+}
+
+// updateSetting atomically applies change, which is idempotent, to a setting. An unset one is the empty message.
+// fenced is nil unless a user has requested the change.
+func updateSetting[Value any, Pointer rpc.MessagePointer[Value]](task *task, name string, fenced *directory.Change,
+	change func(Pointer) *pb.Error,
+) error {
+	return task.awaitCall(func(done func(*pb.Error)) {
+		task.Directory.ChangeSetting(name, "", fenced, func(encoded []byte) ([]byte, *pb.Error) {
+			value := Pointer(new(Value))
+			err := value.UnmarshalVT(encoded)
+			if err != nil {
+				return nil, convertError(err)
+			}
+			failure := change(value)
+			encoded = make([]byte, value.SizeVT())
+			_, err = value.MarshalToSizedBufferVT(encoded)
+			return encoded, cmp.Or(failure, convertError(err))
+		}, done)
+	})
+}
+
+// driveCluster runs on every node while there is work, and does it while the node leads the directory.
+func (task *task) driveCluster() {
+	for task.IsRestoring() || task.attachment != nil {
+		switch {
+		case !task.Directory.IsLeader() || !task.Clock.HasReference():
+		case task.IsRestoring():
+			task.advanceRestore()
+		case task.isDetachedByRecovery():
+			task.removeAttachment()
+		case !task.attachment.Status.IsFenced:
+			task.writeLedger()
+		}
+		task.sleep(task.getPollInterval())
+	}
+	task.isDriving = false
+}
+
+// getPollInterval returns how often a task checks the node's own state for a change.
+func (service *Service) getPollInterval() time.Duration { return service.Tuning.LedgerInterval / 10 }
+
+// openStore returns the store at a canonical URL.
+func (service *Service) openStore(url string) (objectstore.Store, error) {
+	if url != service.lastURL {
+		opened, err := service.Tuning.OpenStore(service.ctx, url)
+		if err != nil {
+			return nil, pb.NewInvalidError("%v", err)
+		}
+		service.lastStore, service.lastURL = opened, url
+	}
+	return service.lastStore, nil
+}
+
+// openRepository returns the repository at url, which must have repositoryID unless that is zero.
+func (task *task) openRepository(url string, repositoryID uint64) (opened *repository.Repository, _ error) {
+	objects, err := task.openStore(url)
+	if err == nil {
+		err = task.runBlocking(func() (err error) {
+			opened, err = repository.OpenWithID(objects, repositoryID)
+			return err
+		})
+	}
+	return opened, addURL(url, err)
+}
+
+// loadLedger is openRepository, followed by Repository.LoadLedger.
+func (task *task) loadLedger(url string, repositoryID uint64) (ledger *repository.Ledger, _ error) {
+	opened, err := task.openRepository(url, repositoryID)
+	if err != nil {
+		return nil, err
+	}
+	err = task.runBlocking(func() (err error) {
+		ledger, err = opened.LoadLedger()
+		return err
+	})
+	return ledger, addURL(url, err)
+}
+
+func (task *task) appendSegment(ledger *repository.Ledger, segment *backuppb.Segment) error {
+	nonce := task.Random.Uint64()
+	return task.runBlocking(func() error { return ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval) })
+}
+
+func addURL(url string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", url, err)
+}
+
+// listActiveNodes returns the nodes that may be given work.
+func (service *Service) listActiveNodes() (nodes []identity.NodeID) {
+	for _, node := range service.Directory.ListNodes() {
+		if catalog.IsActive(node) {
+			nodes = append(nodes, identity.NodeID(node.Id))
+		}
+	}
+	return nodes
+}

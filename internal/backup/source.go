@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// source is a repository as a reader has loaded it.
+type source struct {
+	*repository.Ledger
+	url string
+	// damage is that of a change file which the ledger's checkpoint lacked, or nil.
+	damage error
+}
+
+func (task *task) loadSource(url string, repositoryID uint64) (*source, error) {
+	ledger, err := task.loadLedger(url, repositoryID)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &source{Ledger: ledger, url: url}
+	return loaded, addURL(url, task.runBlocking(func() (err error) {
+		loaded.damage, err = ledger.AddChangeFiles(0)
+		return err
+	}))
+}
+
+// loadSharedSource is loadSource for the pages of one operation. Nobody changes the result.
+func (task *task) loadSharedSource(url string, isFirstPage bool) (shared *source, err error) {
+	shared = task.sharedSource
+	if isFirstPage || shared == nil || shared.url != url {
+		shared, err = task.loadSource(url, 0)
+	}
+	if err == nil {
+		task.sharedSource, task.sourceUseCount = shared, task.sourceUseCount+1
+		useCount := task.sourceUseCount
+		task.Loop.Schedule(task.Tuning.WorkTimeout, func() {
+			if task.sourceUseCount == useCount {
+				task.sharedSource = nil
+			}
+		})
+	}
+	return shared, err
+}
+
+// validateSource returns a copy of selected with a canonical URL.
+func (task *task) validateSource(selected *pb.RestoreSource) (_ *pb.RestoreSource, err error) {
+	selected = cmp.Or(proto.CloneOf(selected), new(pb.RestoreSource))
+	pb.DiscardUnknownFields(selected.ProtoReflect())
+	if failure := selected.Span.Validate("span"); selected.Span != nil && failure != nil {
+		return nil, failure
+	} else if len(selected.UndonePurges) > pb.MaxUndonePurgeCount {
+		return nil, pb.NewInvalidError("undone_purges has %d elements, above the limit of %d", len(selected.UndonePurges), pb.MaxUndonePurgeCount)
+	}
+	selected.Url, err = task.beginChange(selected.Url)
+	return selected, err
+}
+
+// planRestore blocks. It describes the restore of selected, with its timestamp and its purges resolved.
+func (source *source) planRestore(selected *pb.RestoreSource) (*pb.Restore, *repository.Plan, error) {
+	if source.damage != nil && selected.Timestamp == 0 && !selected.AllowStale {
+		return nil, nil, pb.NewInvalidError("%s: %v; choose an earlier time with --at, or use --allow-stale", source.url, source.damage)
+	}
+	plan, failure := repository.MakePlan(source.State.Catalog, selected)
+	if failure != nil {
+		return nil, nil, addURL(source.url, failure)
+	}
+	restore := &pb.Restore{
+		Source: proto.CloneOf(selected), LedgerTimestamp: source.State.Summary.LedgerTimestamp, WriterClusterId: plan.WriterID,
+		StaleSpans: limitStaleSpans(plan.StaleSpans),
+	}
+	lowest, isCounted := plan.Timestamp, map[*backuppb.Run]bool{}
+	for _, part := range plan.Parts {
+		lowest = min(lowest, part.Timestamp)
+		if !isCounted[part.Base] {
+			restore.BaseRowBytes, isCounted[part.Base] = restore.BaseRowBytes+part.Base.RowBytes, true
+		}
+	}
+	restore.Source.Timestamp = plan.Timestamp
+	return restore, plan, source.resolvePurges(restore.Source.UndonePurges, lowest)
+}
+
+// resolvePurges replaces each name in references by an ID. Each reference needs a purge that commits above timestamp.
+func (source *source) resolvePurges(references []string, timestamp uint64) error {
+	if len(references) == 0 {
+		return nil
+	}
+	receipts := map[string]*shardpb.Receipt{}
+	for _, reference := range references {
+		receipts[reference] = nil
+	}
+	err := source.VisitReceipts(timestamp, func(next *backuppb.LedgerReceipt) {
+		for _, reference := range []string{next.Receipt.GetPurgeID(), next.Receipt.Name, next.Receipt.PolicyId} {
+			if _, isNamed := receipts[reference]; isNamed && reference != "" {
+				receipts[reference] = next.Receipt
+			}
+		}
+	})
+	for index, reference := range references {
+		switch found := receipts[reference]; {
+		case err != nil:
+		case found == nil:
+			return pb.NewInvalidError("the ledger has no purge %.200q that committed after timestamp %d; --at must precede a purge to undo it",
+				reference, timestamp)
+		case found.PolicyId != reference:
+			references[index] = found.GetPurgeID()
+		}
+	}
+	return addURL(source.url, err)
+}

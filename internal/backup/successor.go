@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// ReportRepository answers a recovery.Request that has backup_attachment. It blocks, and needs no running node.
+func ReportRepository(ctx context.Context, openStore func(context.Context, string) (objectstore.Store, error), request *recovery.Request,
+) *recovery.Report {
+	var attachment backuppb.Attachment
+	var objects objectstore.Store
+	var opened *repository.Repository
+	var ledger *repository.Ledger
+	err := attachment.UnmarshalVT(request.BackupAttachment)
+	url := attachment.GetStatus().GetRepository().GetUrl()
+	if err == nil {
+		objects, err = openStore(ctx, url)
+	}
+	if err == nil {
+		opened, err = repository.OpenWithID(objects, attachment.RepositoryId)
+	}
+	if err == nil {
+		ledger, err = opened.LoadLedger()
+	}
+	if err == nil {
+		_, err = ledger.AddChangeFiles(0)
+	}
+	if err != nil {
+		return &recovery.Report{BackupError: convertError(addURL(url, err)).Message}
+	}
+	return &recovery.Report{BackupTimestamp: uint64(ledger.GetHighestTimestamp())}
+}
+
+// listPlansSince returns the recoveries that have led from the cluster writerID to this one.
+func (service *Service) listPlansSince(writerID uint64) recovery.History {
+	history := service.Directory.GetRecoveries()
+	if index := slices.Index(history.ListPredecessorIDs(), writerID); index >= 0 {
+		return history[index:]
+	}
+	return nil
+}
+
+// isDetachedByRecovery reports whether the cluster has inherited its attachment through "recover --detach-backup".
+func (service *Service) isDetachedByRecovery() bool {
+	plans := service.listPlansSince(service.attachment.Status.Repository.WriterClusterId)
+	return slices.ContainsFunc(plans, (*recovery.Plan).GetDetachesBackup)
+}
+
+func (task *task) removeAttachment() {
+	id := task.attachment.Id
+	_ = updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error { // The caller repeats a failure.
+		if attachment.Id == id {
+			attachment.Reset()
+		}
+		return nil
+	})
+}
+
+// succeedWriter takes over the ledger of a predecessor. It first stores the receipts and marks that plans may have lost.
+func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans recovery.History) error {
+	keptThrough := hlc.Timestamp(task.attachment.GetStatus().GetRepository().GetLedgerTimestamp())
+	for _, plan := range plans {
+		keptThrough = min(keptThrough, hlc.Timestamp(plan.SystemResolvedThrough))
+		for _, shard := range plan.ListDataShards() {
+			keptThrough = min(keptThrough, hlc.Timestamp(shard.KeptThrough))
+		}
+	}
+	// A receipt is published after its commit. The erasure deadline covers that delay.
+	keptThrough = keptThrough.Add(-task.Purges.Holds.GetRetention().ErasureDeadline)
+	var recent []*backuppb.LedgerReceipt
+	err := task.runBlocking(func() error {
+		_, err := ledger.AddChangeFiles(0)
+		return cmp.Or(err, ledger.VisitReceipts(uint64(keptThrough), func(next *backuppb.LedgerReceipt) { recent = append(recent, next) }))
+	})
+	var marks []*backuppb.PurgeMark
+	for _, next := range recent {
+		purge := next.Receipt.ToPurge()
+		state := task.Directory.GetRecoveries().GetPurgeState(purge)
+		if purge.CommitTimestamp > plans[0].StartTimestamp { // The predecessor has continued without the members.
+			state = pb.PurgeState_PURGE_STATE_GIVEN_UP
+		}
+		if state != 0 && ledger.GetMarkedState(purge.Id) == 0 {
+			marks = append(marks, &backuppb.PurgeMark{PurgeId: purge.Id, State: state})
+		}
+	}
+	return runInOrder(func() error { return err },
+		func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
+		func() error { return task.storeMissingReceipts(recent) },
+		func() error { return task.takeOver(&source{Ledger: ledger, url: url}, marks) })
+}
+
+// storeMissingReceipts gives none of them its name, which the successor's clients may have used again.
+func (task *task) storeMissingReceipts(recorded []*backuppb.LedgerReceipt) (err error) {
+	for batch := range slices.Chunk(recorded, pb.MaxValueBytes/(4*pb.MaxKeyBytes)) {
+		var receipts []*shardpb.Receipt
+		for _, next := range batch {
+			receipts = append(receipts, next.Receipt)
+		}
+		if err == nil {
+			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreMissingReceipts(receipts, done) })
+		}
+	}
+	return err
+}

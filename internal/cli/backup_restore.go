@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/importer"
+)
+
+// restoreCommand holds the flags of "backup restore".
+type restoreCommand struct {
+	*app
+	spans                                             spanFlags
+	source                                            pb.RestoreSource
+	isLive, takesOver, allowsLostDeletes, isConfirmed bool
+}
+
+func newBackupRestoreCommand(app *app) *cobra.Command {
+	restore := &restoreCommand{app: app, spans: spanFlags{requiresSeparator: true}}
+	command := newRepositoryCommand(app, "restore URL [SPAN [--live] | --take-over]",
+		"Restore a time into a new cluster, or a span into the live one, without the rows that were purged since", restore.runCommand)
+	command.Long += "\n\n" + spanHelp
+	flags := command.Flags()
+	restore.spans.addTo(command)
+	flags.Var((*timestampFlag)(&restore.source.Timestamp), "at", "the time to restore; by default the newest at which all keys are covered")
+	flags.StringArrayVar(&restore.source.UndonePurges, "undo", nil, "restore the rows of this later `purge` or retention policy, and mark it undone")
+	flags.BoolVar(&restore.source.AllowStale, "allow-stale", false, "restore a span that is not covered at that time at its newest earlier one")
+	flags.BoolVar(&restore.isLive, "live", false, "load the span into the cluster that writes the repository, while it serves")
+	flags.BoolVar(&restore.allowsLostDeletes, "allow-lost-deletes", false, "with --live, accept that point deletes beyond --history are forgotten")
+	flags.BoolVar(&restore.takesOver, "take-over", false, "fence the cluster that writes the repository, and continue its backups")
+	flags.BoolVarP(&restore.isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	return command
+}
+
+func (restore *restoreCommand) runCommand(ctx context.Context, cluster *client.Client, url string) error {
+	restore.source.Url = url
+	if restore.isLive || !restore.spans.isEmpty() {
+		span, err := restore.spans.getSpan(restore.app)
+		if err != nil {
+			return err
+		}
+		restore.source.Span = pb.NewSpan(span)
+	}
+	switch {
+	case restore.takesOver && restore.source.Span != nil:
+		return newInputError("--take-over cannot be combined with a span")
+	case restore.isLive:
+		return restore.restoreLive(ctx, cluster)
+	case restore.allowsLostDeletes:
+		return newInputError("--allow-lost-deletes needs --live")
+	}
+	return restore.restoreCluster(ctx, cluster)
+}
+
+// callRepository limits a call that reads a repository.
+func callRepository[Request, Response any](ctx context.Context, app *app, method func(context.Context, Request) (Response, error),
+	request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(app.timeout, repositoryTimeout))
+	defer cancel()
+	return method(ctx, request)
+}
+
+// confirmPlan also fixes the time to restore.
+func (restore *restoreCommand) confirmPlan(planned *pb.Restore, question string) error {
+	restore.source.Timestamp = planned.Source.Timestamp
+	writer := newTableWriter(restore.stderr)
+	if !restore.isConfirmed || restore.isLive {
+		restore.printPlan(writer, planned)
+	}
+	err := writer.Flush()
+	if err != nil || restore.isConfirmed {
+		return err
+	}
+	return restore.confirmAction(question)
+}
+
+func (restore *restoreCommand) printPlan(writer io.Writer, planned *pb.Restore) {
+	printRow(writer, "Rows as of:", formatTimestamp(planned.Source.Timestamp))
+	if !restore.isLive {
+		printRow(writer, "Purges through:", formatTimestamp(planned.LedgerTimestamp))
+	}
+	for _, purgeID := range planned.Source.UndonePurges {
+		printRow(writer, "Undone:", purgeID)
+	}
+	restore.printStaleSpans(writer, planned.StaleSpans)
+}
+
+func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *client.Client) error {
+	request := &pb.RestoreClusterRequest{Source: &restore.source, TakeOver: restore.takesOver, IsDryRun: true}
+	planned, err := callRepository(ctx, restore.app, cluster.RestoreCluster, request)
+	if err == nil && restore.takesOver {
+		err = restore.confirmPlan(planned, "Restore this, and stop the backups of the repository's writer for good?")
+	} else if err == nil {
+		err = restore.confirmPlan(planned, "Restore this into the cluster?")
+	}
+	if err == nil {
+		request.IsDryRun = false
+		_, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
+	}
+	if err != nil {
+		return err
+	}
+	printProgress := restore.makeProgressLimiter()
+	status, err := restore.waitForBackupStatus(ctx, cluster, func(status *pb.BackupStatus) bool {
+		printProgress("The restore is %s.", status.Restore.DescribeProgress())
+		return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_COMPLETE || status.Restore.GetHasFailed()
+	})
+	switch result := status.GetRestore(); {
+	case err != nil:
+		return err
+	case result.HasFailed:
+		return newInputError("the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, "+
+			"or use a new cluster: %s", result.Error)
+	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
+		return newInputError("the restore has written nothing: %s", result.Error)
+	}
+	return restore.printResult(status.Restore, func(writer io.Writer) {
+		printRow(writer, "Restored:", fmt.Sprintf("%s (%s)", formatCount(status.Restore.RestoredRowCount, "row"),
+			formatByteCount(status.Restore.RestoredRowBytes)))
+		restore.printPlan(writer, status.Restore)
+	})
+}
+
+// listUndonePurges replaces each policy in references by its purges above the time to restore. Unless isDryRun is set, it stops the policy.
+func (restore *restoreCommand) listUndonePurges(ctx context.Context, references []string, isDryRun bool) (replaced []string, _ error) {
+	for _, reference := range references {
+		if _, isPolicy := pb.ParsePolicyID(reference); !isPolicy {
+			replaced = append(replaced, reference)
+			continue
+		} else if restore.source.Timestamp == 0 {
+			return nil, newInputError("--undo %s needs --at", reference)
+		}
+		purges, err := restore.fetchUndonePurges(ctx, reference, isDryRun)
+		if err != nil {
+			return nil, err
+		}
+		for _, purge := range purges {
+			if purge.CommitTimestamp > restore.source.Timestamp {
+				replaced = append(replaced, purge.Id)
+			}
+		}
+	}
+	return replaced, nil
+}
+
+func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) (err error) {
+	request := &pb.RestoreSpanRequest{Source: &restore.source, AllowLostDeletes: restore.allowsLostDeletes, IsDryRun: true}
+	references := restore.source.UndonePurges
+	restore.source.UndonePurges, err = restore.listUndonePurges(ctx, references, true)
+	if err != nil {
+		return err
+	}
+	page, err := callRepository(ctx, restore.app, cluster.RestoreSpan, request)
+	if err == nil {
+		err = restore.confirmPlan(page.Restore, "Load the rows of "+restore.formatSpan(restore.source.Span.GetKeySpan())+" that no later deletion covers?")
+	}
+	if err == nil {
+		restore.source.UndonePurges, err = restore.listUndonePurges(ctx, references, false)
+	}
+	var progress importer.Progress
+	printProgress := restore.makeProgressLimiter()
+	for request.IsDryRun = false; err == nil; request.Source, request.ResumeKey = page.GetRestore().GetSource(), page.GetResumeKey() {
+		page, err = callRepository(ctx, restore.app, cluster.RestoreSpan, request)
+		addLoadResults(&progress, page)
+		if err == nil && len(page.ResumeKey) == 0 {
+			return restore.printLoadResult(progress, 0)
+		}
+		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
+	}
+	if errors.Is(err, client.ErrBelowGCThreshold) {
+		return newInputError("%v; --allow-lost-deletes accepts that", err)
+	}
+	return err
+}
+
+func addLoadResults(progress *importer.Progress, page *pb.RestoreSpanResponse) {
+	totals := map[pb.LoadResult]*uint64{
+		pb.LoadResult_LOAD_RESULT_LOADED: &progress.Loaded, pb.LoadResult_LOAD_RESULT_SUPERSEDED: &progress.Superseded,
+		pb.LoadResult_LOAD_RESULT_DELETED: &progress.Deleted, pb.LoadResult_LOAD_RESULT_PURGED: &progress.Purged,
+		pb.LoadResult_LOAD_RESULT_SEALED: &progress.Sealed,
+	}
+	for result, count := range page.GetResultCounts() {
+		if total := totals[pb.LoadResult(result)]; total != nil {
+			*total += count
+		}
+	}
+	if progress.SealedKey == nil {
+		progress.SealedKey = page.GetSealedKey()
+	}
+}

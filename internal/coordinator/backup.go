@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"time"
+	"weak"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// SurveyedSpan is the result of SurveyShards for some keys of one shard. Exactly one of Survey and Error is set.
+type SurveyedSpan struct {
+	Span   keyspan.Span
+	Survey *coordinatorpb.ShardSurvey
+	Error  *pb.Error
+}
+
+// SurveyShards asks each data shard to reach timestamp, and to publish the receipts of its purges up to there. The spans of the
+// results divide all keys. A shard that has not done so within timeout does not fail the others.
+func (coordinator *Coordinator) SurveyShards(timestamp hlc.Timestamp, timeout time.Duration, done func([]SurveyedSpan)) {
+	job := &job{coordinator: coordinator, timeout: timeout}
+	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{Survey: true, CheckReceiptsThrough: uint64(timestamp)}
+	}
+	var results []SurveyedSpan
+	visit := func(planned keyspan.Span, done func(*coordinatorpb.ShardResponse)) {
+		job.newKeyCall(planned.Start, buildRequest, func(response *coordinatorpb.ShardResponse) {
+			if response.Error == nil {
+				planned = planned.Intersect(keyspan.Span{End: response.CoveredEnd})
+				results = append(results, SurveyedSpan{Span: planned, Survey: response.Survey})
+			} else {
+				results = append(results, SurveyedSpan{Span: planned, Error: response.Error})
+			}
+			done(&coordinatorpb.ShardResponse{CoveredEnd: planned.End})
+		}).start()
+	}
+	finish := func(hlc.Timestamp, *pb.Error) { done(results) }
+	(&fanOut{job: job, keys: spanSet{{}}, regions: listAllKeys(), visit: visit, maxActiveCount: maxConcurrentVisits, done: finish}).advance()
+}
+
+func (handler *shardHandler) surveyShard() {
+	timestamp := hlc.Timestamp(handler.request.CheckReceiptsThrough)
+	onReached := func(machine *shard.Machine, failure *pb.Error) {
+		if failure != nil {
+			handler.finish(&coordinatorpb.ShardResponse{Error: failure})
+			return
+		}
+		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
+			response := handler.checkReceipts(state)
+			response.Survey = &coordinatorpb.ShardSurvey{
+				HighestTimestamp: uint64(state.HighestTimestamp), RequestTimestampBound: uint64(machine.GetRequestTimestampBound()),
+				RuleChecksum: handler.coordinator.getRuleChecksum(state), HasDeletesOrRules: state.HasDeletesOrRules(),
+			}
+			return response
+		})
+	}
+	handler.coordinator.options.Store.WaitForTimestamp(handler.shardID, keyspan.FromKey(handler.request.Key), timestamp, onReached)
+}
+
+// ruleVersion identifies immutable shard.SpanRules without retaining them.
+type ruleVersion struct {
+	pointers [2]any
+	checksum uint64
+}
+
+// getRuleChecksum returns a random number instead of a hash, whose cost would follow the number of rules.
+func (coordinator *Coordinator) getRuleChecksum(state *shard.State) uint64 {
+	if state.SpanRules == (shard.SpanRules{}) {
+		return 0
+	} else if coordinator.ruleVersions == nil {
+		coordinator.ruleVersions = map[identity.ShardID]ruleVersion{}
+	}
+	shardID, pointers := state.Descriptor.GetShardID(), [2]any{weak.Make(state.Seals), weak.Make(state.Retention)}
+	if coordinator.ruleVersions[shardID].pointers != pointers {
+		coordinator.ruleVersions[shardID] = ruleVersion{pointers, coordinator.options.Random.Uint64() | 1}
+	}
+	return coordinator.ruleVersions[shardID].checksum
+}
+
+// LogRestore calls done once every shard that overlaps the command's span has applied it, with the highest of their
+// timestamps. After a failure, any of the shards may have applied it.
+func (coordinator *Coordinator) LogRestore(command *shardpb.Restore, done func(hlc.Timestamp, *pb.Error)) {
+	job := &job{coordinator: coordinator, timeout: requestTimeout, transferTime: routing.GetTransferTime(command.SizeVT())}
+	job.visitSpans([]*pb.Span{command.Span}, func([]*pb.Span) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{Restore: command}
+	}, done)
+}
+
+// proposeRestore admits rows as it would a put, and keeps those of a finished restore out of the log.
+func (handler *shardHandler) proposeRestore() {
+	store, restore := handler.coordinator.options.Store, handler.request.Restore
+	var failure *pb.Error
+	if local := store.FindReplica(handler.shardID); local != nil && len(restore.Records) > 0 {
+		if state := local.GetState(); state.Restore.GetIsFinished() && state.Restore.Id >= restore.Id {
+			failure = state.CheckRestore(restore)
+		} else if refusal := store.GetPutRefusal(handler.shardID); refusal != "" {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%s", refusal)
+		}
+	}
+	if failure != nil {
+		handler.finish(&coordinatorpb.ShardResponse{Error: failure})
+	} else {
+		handler.proposeCommand(&shardpb.Command{Kind: &shardpb.Command_Restore{Restore: restore}})
+	}
+}

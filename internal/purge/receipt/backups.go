@@ -1,0 +1,75 @@
+package receipt
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// Backups is what receipts need to know about the cluster's repository.
+type Backups interface {
+	// GetBackupState returns the node's copy. That is nil without a repository, and the zero state during a restore.
+	GetBackupState() *BackupState
+	// SyncBackupState succeeds once that copy reflects every change that had succeeded before the call.
+	SyncBackupState(done func(*pb.Error))
+	// WaitForMarks succeeds once the ledger, if there is one, has every mark that was stored before the call.
+	WaitForMarks(done func(*pb.Error))
+}
+
+// absentBackups applies until SetBackups.
+type absentBackups struct{}
+
+func (absentBackups) GetBackupState() *BackupState         { return nil }
+func (absentBackups) SyncBackupState(done func(*pb.Error)) { done(nil) }
+func (absentBackups) WaitForMarks(done func(*pb.Error))    { done(nil) }
+
+// SetBackups is called before the loop runs.
+func (service *Service) SetBackups(backups Backups) { service.backups = backups }
+
+// BackupState describes the attached repository. It is immutable.
+type BackupState struct {
+	URL      string
+	Keep     time.Duration
+	IsFenced bool
+	// HeldThrough is the highest timestamp of a base with held history.
+	LedgerTimestamp, HeldThrough hlc.Timestamp
+	// No file has, or can get, history of a key from below its watermark in Cleared.
+	Cleared watermark.Map
+}
+
+// getExpiryLimit returns watermarks that cover only the purges whose receipts the repository no longer needs.
+func (service *Service) getExpiryLimit() watermark.Map {
+	state, now := service.backups.GetBackupState(), service.options.Clock.GetPhysicalTime()
+	if state == nil {
+		return watermark.MakeUnlimited()
+	}
+	return watermark.ComputeMin(state.Cleared, watermark.Map{Base: min(state.LedgerTimestamp, now.Add(-state.Keep))})
+}
+
+// describeBackups sets the ledger state of purge, and names the repository while that can hold its rows.
+func (progress *Progress) describeBackups(purge *pb.Purge) {
+	state, commit := progress.backups, hlc.Timestamp(purge.CommitTimestamp)
+	switch {
+	case state == nil || state.URL == "":
+		return
+	case state.IsFenced:
+		purge.LedgerState = pb.LedgerState_LEDGER_STATE_FENCED
+	case commit <= state.LedgerTimestamp:
+		purge.LedgerState = pb.LedgerState_LEDGER_STATE_RECORDED
+	default:
+		purge.LedgerState = pb.LedgerState_LEDGER_STATE_PENDING
+	}
+	if coversPurge(state.Cleared, purge) {
+		return
+	}
+	if !coversPurge(watermark.Map{Base: hlc.MaxTimestamp, Lagging: state.Cleared.Lagging}, purge) {
+		commit = max(commit, state.HeldThrough)
+	}
+	backup := &pb.PurgeBackup{Url: state.URL, ExpirationTimestamp: uint64(commit.Add(state.Keep))}
+	if purge.IsHeldBy(progress.holds) {
+		backup.ExpirationTimestamp = 0
+	}
+	purge.Backups = []*pb.PurgeBackup{backup}
+}
