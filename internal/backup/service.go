@@ -90,6 +90,8 @@ type Service struct {
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
 	isDriving  bool
+	// changeWriter is nil without a schedule.
+	changeWriter *changeWriter
 	// lastStore is the store at lastURL, with its connections.
 	lastStore objectstore.Store
 	lastURL   string
@@ -116,6 +118,7 @@ func New(options Options) *Service {
 	service := &Service{Options: options, tasks: map[*task]struct{}{}}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	options.Store.Watermarks.AddSource(service.addUploadWatermarks)
+	changeProgressMethod.Handle(options.Endpoint, service.handleChangeProgress)
 	workMethod.Handle(options.Endpoint, service.handleWork)
 	watchSetting(service, attachmentSetting, &service.attachment)
 	watchSetting(service, restoreSetting, &service.restore)
@@ -142,6 +145,7 @@ func (service *Service) GetStats() Stats {
 
 func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service, name string, destination *Pointer) {
 	service.Directory.WatchSetting(name, func(encoded []byte) {
+		defer service.updateChangeWriter()
 		if len(encoded) == 0 {
 			*destination = nil
 			return

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -24,6 +25,30 @@ func (state *State) GetResolvedTimestamp(span keyspan.Span) hlc.Timestamp {
 		}
 	}
 	return resolved
+}
+
+// ListUnresolvedSpans returns sorted, disjoint spans with every key that a prepared write may still change at or below timestamp.
+func (state *State) ListUnresolvedSpans(timestamp hlc.Timestamp) (spans []keyspan.Span) {
+	const maxSpanCount = 256
+	if state.GetResolvedTimestamp(keyspan.Span{}) >= min(timestamp, state.HighestTimestamp) {
+		return nil
+	}
+	for _, prepared := range state.Prepared {
+		if hlc.Timestamp(prepared.Timestamp) > timestamp {
+			continue
+		}
+		for _, mutation := range prepared.Part.Mutations {
+			spans = append(spans, keyspan.FromKey(mutation.Key))
+		}
+		for _, deleted := range prepared.Part.RangeDeletes {
+			spans = append(spans, deleted.GetKeySpan())
+		}
+	}
+	spans = keyspan.Merge(spans)
+	if len(spans) > maxSpanCount {
+		return []keyspan.Span{{Start: spans[0].Start, End: spans[len(spans)-1].End}}
+	}
+	return spans
 }
 
 // ChangeReader reads the changes of one State of a replica. Its reads share the work of finding the recent ones.
@@ -57,6 +82,12 @@ func (reader *ChangeReader) ReadChanges(window lsm.ChangeWindow, maxBytes int, m
 	if reader.recent != nil && window.After >= reader.recentAfter && reader.view.GetSpan().ContainsSpan(window.Span) &&
 		reader.State.Descriptor.GetKeySpan().ContainsSpan(window.Span) {
 		return reader.recent.ReadChanges(window, maxBytes, visitor)
+	}
+	// A hold keeps the GC threshold below the restored rows, which a reader of the empty cluster may have passed.
+	if restored := reader.State.Restore.GetTimestamp(); uint64(window.After) < restored {
+		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "timestamp %d precedes the restore at %d", window.After, restored)
+		failure.Timestamp = restored
+		return window, failure
 	}
 	view, failure := reader.machine.acquireViewForState(reader.State, window.Span, window.After)
 	if failure != nil {

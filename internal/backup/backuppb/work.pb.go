@@ -506,6 +506,59 @@ func (x *WorkResponse) GetFirstKey() []byte {
 	return nil
 }
 
+// ChangeProgress tells a node how far the change files of its shards reach. Each piece has only its span and its end.
+type ChangeProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttachmentId  uint64                 `protobuf:"fixed64,1,opt,name=attachment_id,json=attachmentId,proto3" json:"attachment_id,omitempty"`
+	Pieces        []*Piece               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeProgress) Reset() {
+	*x = ChangeProgress{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeProgress) ProtoMessage() {}
+
+func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
+func (*ChangeProgress) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChangeProgress) GetAttachmentId() uint64 {
+	if x != nil {
+		return x.AttachmentId
+	}
+	return 0
+}
+
+func (x *ChangeProgress) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
@@ -554,7 +607,10 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\fWorkResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12)\n" +
 	"\x03run\x18\x02 \x01(\v2\x17.tidemark.backup.v1.RunR\x03run\x12\x1b\n" +
-	"\tfirst_key\x18\x03 \x01(\fR\bfirstKeyB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
+	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\"h\n" +
+	"\x0eChangeProgress\x12#\n" +
+	"\rattachment_id\x18\x01 \x01(\x06R\fattachmentId\x121\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06piecesB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_work_proto_rawDescOnce sync.Once
@@ -568,42 +624,45 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
 	(*RestorePart)(nil),                      // 1: tidemark.backup.v1.RestorePart
 	(*RestoreRecord)(nil),                    // 2: tidemark.backup.v1.RestoreRecord
 	(*WorkRequest)(nil),                      // 3: tidemark.backup.v1.WorkRequest
 	(*WorkResponse)(nil),                     // 4: tidemark.backup.v1.WorkResponse
-	(*tidemarkpb.BackupStatus)(nil),          // 5: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),           // 6: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),                  // 7: tidemark.v1.Span
-	(*Run)(nil),                              // 8: tidemark.backup.v1.Run
-	(*tidemarkpb.Restore)(nil),               // 9: tidemark.v1.Restore
-	(*tidemarkpb.RestoreClusterRequest)(nil), // 10: tidemark.v1.RestoreClusterRequest
-	(*tidemarkpb.Error)(nil),                 // 11: tidemark.v1.Error
+	(*ChangeProgress)(nil),                   // 5: tidemark.backup.v1.ChangeProgress
+	(*tidemarkpb.BackupStatus)(nil),          // 6: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 7: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 8: tidemark.v1.Span
+	(*Run)(nil),                              // 9: tidemark.backup.v1.Run
+	(*tidemarkpb.Restore)(nil),               // 10: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 11: tidemark.v1.RestoreClusterRequest
+	(*tidemarkpb.Error)(nil),                 // 12: tidemark.v1.Error
+	(*Piece)(nil),                            // 13: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	5,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	6,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
-	7,  // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	8,  // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	8,  // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
-	9,  // 5: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
-	7,  // 6: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
-	10, // 7: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	8,  // 8: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	8,  // 9: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	6,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	7,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	8,  // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	9,  // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	9,  // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	10, // 5: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	8,  // 6: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	11, // 7: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	9,  // 8: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	9,  // 9: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
 	1,  // 10: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
 	1,  // 11: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
 	2,  // 12: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	11, // 13: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	8,  // 14: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 13: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	9,  // 14: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	13, // 15: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -618,7 +677,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

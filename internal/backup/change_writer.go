@@ -1,0 +1,254 @@
+package backup
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+const (
+	// changeIntervalCount is the number of ledger intervals between the rounds of change files. With the default,
+	// a span can miss two rounds and still lose less than 30 s.
+	changeIntervalCount = 4
+	// A span that is more than maxLiveRoundCount rounds behind catches up in a stream of its own.
+	maxLiveRoundCount = 5
+)
+
+var changeProgressMethod = rpc.NewMethod[backuppb.ChangeProgress, backuppb.ChangeProgress](151)
+
+// changeWriter writes the changes of the shards that its node leads, for one schedule of one attachment. It needs no
+// directory: each leader tells its followers how far it has got, and one that lacks this knowledge reads the repository.
+// journal/change-files.md has the design.
+type changeWriter struct {
+	*Service
+	// target is the attachment with which the writer began.
+	target   *backuppb.Attachment
+	progress changeProgress
+	// Each of these is the end of a stream, or zero if the next file starts one.
+	lastLiveFile, lastCatchUpFile repository.FileName
+	isCatchingUp                  bool
+	hasFailed                     bool
+}
+
+// shardWindow is a part of one replica's changes that no known file has.
+type shardWindow struct {
+	lsm.ChangeWindow
+	replica *replica.Replica
+}
+
+// updateChangeWriter follows a change of the settings.
+func (service *Service) updateChangeWriter() {
+	attachment, previous := service.attachment, service.changeWriter
+	switch attached := attachment.GetStatus().GetRepository(); {
+	case attached.GetSchedule().GetEverySeconds() == 0 || attached.WriterClusterId != uint64(service.ClusterID) || attachment.Status.IsFenced ||
+		service.IsRestoring():
+		service.changeWriter = nil
+	case previous == nil || previous.target.Id != attachment.Id || previous.target.ChangeStartTimestamp != attachment.ChangeStartTimestamp:
+		progress := changeProgress{{Timestamp: hlc.Timestamp(attachment.ChangeStartTimestamp)}}
+		started := &changeWriter{Service: service, target: attachment, progress: progress}
+		service.changeWriter = started
+		service.Loop.Post(func() { service.startTask(started.runRounds) })
+	}
+}
+
+func (writer *changeWriter) isCurrent() bool { return writer.changeWriter == writer }
+
+func (writer *changeWriter) getInterval() time.Duration {
+	return min(changeIntervalCount*writer.Tuning.LedgerInterval, max(writer.Purges.Holds.GetRetention().History/2, writer.getPollInterval()))
+}
+
+// getLiveStart returns the timestamp of the live files of a round. It lies before their pieces, so that a shard that the
+// node starts to lead can join the stream.
+func (writer *changeWriter) getLiveStart(now hlc.Timestamp) hlc.Timestamp {
+	keep := time.Duration(writer.attachment.GetStatus().GetRepository().GetSchedule().GetKeepSeconds()) * time.Second
+	interval := writer.getInterval()
+	margin := max(min(maxLiveRoundCount*interval, keep/8), interval*3/2)
+	return max(now.Add(-margin), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp))
+}
+
+// runRounds starts at the same times on all nodes, so that the spans are covered equally far.
+func (writer *changeWriter) runRounds(task *task) {
+	for writer.isCurrent() {
+		if writer.Clock.HasReference() {
+			writer.reportError(writer.runRound(task))
+		}
+		interval := writer.getInterval()
+		task.sleep(interval - time.Duration(writer.Clock.GetPhysicalTime()%hlc.Timestamp(interval)))
+	}
+}
+
+func (writer *changeWriter) reportError(err error) {
+	if err != nil && !writer.hasFailed && writer.isCurrent() {
+		writer.Logger.Warn("change files cannot be written", "error", err)
+	}
+	writer.hasFailed = err != nil
+}
+
+func (writer *changeWriter) runRound(task *task) error {
+	now := writer.Clock.GetReferenceTime()
+	writer.advanceShards(task, now)
+	start := writer.getLiveStart(now)
+	live, lagging := writer.listWindows(start, now)
+	if len(lagging) > 0 && !writer.isCatchingUp {
+		writer.isCatchingUp = true
+		writer.startTask(writer.runCatchUp)
+	}
+	return writer.writeWindows(task, &writer.lastLiveFile, start, live)
+}
+
+func (service *Service) listLedShards() []*replica.Replica {
+	return slices.DeleteFunc(service.Store.AppendReplicas(nil), func(local *replica.Replica) bool {
+		return !local.IsLeader() || local.GetShardID().IsSystem() || local.GetState().IsFrozen()
+	})
+}
+
+// advanceShards waits until each led shard has applied timestamp, or has failed to.
+func (writer *changeWriter) advanceShards(task *task, timestamp hlc.Timestamp) {
+	leaders := writer.listLedShards()
+	if len(leaders) == 0 {
+		return
+	}
+	_ = task.awaitCall(func(done func(*pb.Error)) {
+		waitingCount := len(leaders)
+		for _, leader := range leaders {
+			leader.WaitUntilReadable(nil, timestamp, func(*pb.Error) {
+				waitingCount--
+				if waitingCount == 0 {
+					done(nil)
+				}
+			})
+		}
+	})
+}
+
+// listWindows returns the unwritten changes of the led shards. The lagging ones begin below liveStart.
+func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lagging []shardWindow) {
+	for _, leader := range writer.listLedShards() {
+		state := leader.GetState()
+		spans := []keyspan.Span{state.Descriptor.GetKeySpan()}
+		if blocked := state.ListUnresolvedSpans(now.Add(-writer.getInterval() / 2)); len(blocked) > 0 {
+			spans = subtractSpans(spans, blocked)
+		}
+		for _, span := range spans {
+			resolved := state.GetResolvedTimestamp(span)
+			for _, part := range writer.progress.listParts(span) {
+				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, leader}, len(live)-1
+				switch {
+				case resolved <= next.After:
+				case next.After < liveStart:
+					lagging = append(lagging, next)
+				case last >= 0 && live[last].replica == leader && bytes.Equal(live[last].Span.End, part.Start):
+					live[last].Span.End, live[last].After = part.End, min(live[last].After, next.After)
+				default:
+					live = append(live, next)
+				}
+			}
+		}
+	}
+	return live, lagging
+}
+
+func (writer *changeWriter) runCatchUp(task *task) {
+	if err := writer.catchUpSpans(task); err != nil {
+		writer.reportError(err)
+	}
+	writer.isCatchingUp = false
+}
+
+// catchUpSpans makes one pass over the lagging spans. Most of them only seem to lag, after a restart or a move.
+func (writer *changeWriter) catchUpSpans(task *task) error {
+	if err := writer.readProgress(task); err != nil {
+		return err
+	}
+	now := writer.Clock.GetReferenceTime()
+	liveStart := writer.getLiveStart(now)
+	_, lagging := writer.listWindows(liveStart, now)
+	lagging = slices.DeleteFunc(lagging, writer.skipLostChanges)
+	for _, window := range lagging {
+		liveStart = min(liveStart, window.After)
+	}
+	return writer.writeWindows(task, &writer.lastCatchUpFile, liveStart, lagging)
+}
+
+// skipLostChanges continues a window that is below the GC threshold from a recent timestamp. The gap gives its span a new base.
+func (writer *changeWriter) skipLostChanges(window shardWindow) (isLost bool) {
+	state := window.replica.GetState()
+	threshold := max(state.GetReadThreshold(), hlc.Timestamp(state.Restore.GetTimestamp()))
+	if window.After >= threshold {
+		return false
+	}
+	if now := writer.Clock.GetReferenceTime(); threshold < now {
+		threshold = max(now.Add(-writer.getInterval()/2), threshold+(now-threshold)*7/8)
+	}
+	writer.progress.raiseSpan(window.Span, threshold)
+	return true
+}
+
+// readProgress adds what the repository has of the node's replicas.
+func (writer *changeWriter) readProgress(task *task) error {
+	ledger, err := task.loadLedger(writer.target.Status.Repository.Url, writer.target.RepositoryId)
+	if err != nil {
+		return err
+	}
+	var windows []lsm.ChangeWindow
+	for _, local := range writer.Store.AppendReplicas(nil) {
+		if state := local.GetState(); !local.GetShardID().IsSystem() {
+			windows = append(windows, lsm.ChangeWindow{Span: state.Descriptor.GetKeySpan(), After: state.GetReadThreshold()})
+		}
+	}
+	var covered changeProgress
+	err = task.runBlocking(func() error {
+		_, err := ledger.AddChangeFiles(0)
+		for region := range repository.ListRegions(ledger.State.Catalog, keyspan.Span{}) {
+			period, _ := region.FindPeriod(uint64(writer.ClusterID), uint64(hlc.MaxTimestamp))
+			for _, readable := range findOverlapping(windows, func(window lsm.ChangeWindow) keyspan.Span { return window.Span }, region.Span) {
+				end := hlc.Timestamp(period.EndTimestamp)
+				if end < readable.After { // A later base may continue the files after a gap.
+					end = hlc.Timestamp(region.GetChangeEnd())
+				}
+				covered = append(covered, watermark.Span{Span: region.Span.Intersect(readable.Span), Timestamp: end})
+			}
+		}
+		return err
+	})
+	for _, part := range covered {
+		writer.progress.raiseSpan(part.Span, part.Timestamp)
+	}
+	return err
+}
+
+// announceProgress records that a file has windows, here and on the other replicas of their shards.
+func (writer *changeWriter) announceProgress(windows []shardWindow) {
+	piecesByNode := map[identity.NodeID][]*backuppb.Piece{}
+	for _, window := range windows {
+		writer.progress.raiseSpan(window.Span, window.Through)
+		piece := &backuppb.Piece{Span: pb.NewSpan(window.Span), EndTimestamp: uint64(window.Through)}
+		for _, member := range window.replica.GetState().Descriptor.Replicas {
+			piecesByNode[member.GetNode()] = append(piecesByNode[member.GetNode()], piece)
+		}
+	}
+	delete(piecesByNode, writer.Endpoint.GetNodeID())
+	for _, node := range slices.Sorted(maps.Keys(piecesByNode)) {
+		changeProgressMethod.Notify(writer.Endpoint, node, &backuppb.ChangeProgress{AttachmentId: writer.target.Id, Pieces: piecesByNode[node]})
+	}
+}
+
+func (service *Service) handleChangeProgress(_ identity.NodeID, request *backuppb.ChangeProgress, _ func(*backuppb.ChangeProgress)) {
+	if writer := service.changeWriter; writer != nil && writer.target.Id == request.AttachmentId {
+		for _, piece := range request.Pieces {
+			writer.progress.raiseSpan(piece.Span.GetKeySpan(), hlc.Timestamp(piece.EndTimestamp))
+		}
+	}
+}
