@@ -161,7 +161,7 @@ func (task *task) initializeRepository(url string) (*backuppb.Attachment, error)
 	switch {
 	case err != nil || task.attachment != nil: // Another attempt of the call may have attached it.
 		return nil, err
-	case ledger.State.Summary.WriterClusterId != uint64(task.ClusterID):
+	case !task.ownsLedger(ledger):
 		return nil, pb.NewInvalidError("%s belongs to cluster %d, not to %d; only a restore with --take-over changes its writer",
 			url, ledger.State.Summary.WriterClusterId, task.ClusterID)
 	case ledger.State.Sequence > 0:
@@ -170,10 +170,16 @@ func (task *task) initializeRepository(url string) (*backuppb.Attachment, error)
 	return task.newAttachment(url, ledger), task.probeNodes(url, ledger.GetID())
 }
 
+// ownsLedger reports whether the writer of ledger is this cluster or a predecessor.
+func (service *Service) ownsLedger(ledger *repository.Ledger) bool {
+	writerID := ledger.State.Summary.WriterClusterId
+	return writerID == uint64(service.ClusterID) || len(service.listPlansSince(writerID)) > 0
+}
+
 func (service *Service) newAttachment(url string, ledger *repository.Ledger) *backuppb.Attachment {
 	summary := ledger.State.Summary
 	described := &pb.Repository{
-		Url: url, WriterClusterId: summary.WriterClusterId, LedgerTimestamp: summary.LedgerTimestamp,
+		Url: url, WriterClusterId: uint64(service.ClusterID), LedgerTimestamp: summary.LedgerTimestamp,
 		Schedule: cmp.Or(summary.Schedule, &pb.BackupSchedule{KeepSeconds: defaultKeepSeconds}),
 	}
 	status := &pb.BackupStatus{Repository: described, AttachedTimestamp: uint64(service.Clock.GetPhysicalTime())}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -91,7 +90,7 @@ func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backupp
 	if err != nil {
 		return nil, err
 	}
-	record := &backuppb.RestoreRecord{RepositoryId: source.GetID(), Request: proto.CloneOf(request)}
+	record := &backuppb.RestoreRecord{ClusterId: uint64(task.ClusterID), RepositoryId: source.GetID(), Request: proto.CloneOf(request)}
 	err = task.runBlocking(func() (err error) {
 		record.Restore, _, err = source.planRestore(request.Source)
 		return err
@@ -112,16 +111,6 @@ func (task *task) checkUnused() error {
 			return surveyed.Error
 		}
 		isUsed = isUsed || surveyed.Survey.HasDeletesOrRules
-	}
-	for remaining := pb.NewSpan(keyspan.Span{}); remaining != nil && !isUsed; {
-		page, err := awaitResult(task, func(done func(*pb.ScanPage, *pb.Error)) {
-			scan := &pb.ScanRequest{Span: remaining, Limit: 1, KeysOnly: true}
-			task.Coordinator.Serve(&pb.Request{Scan: scan}, func(response *pb.Response) { done(response.Scan, response.Error) })
-		})
-		if err != nil {
-			return fmt.Errorf("look for a row in the cluster: %s", err.Error()) // Any failure of a read permits another attempt.
-		}
-		remaining, isUsed = page.RemainingSpan, page.RowCount > 0
 	}
 	if isUsed {
 		return pb.NewInvalidError("a restore needs a new cluster, but this one has been written to, or has holds or a repository; " +
@@ -154,7 +143,7 @@ func (task *task) advanceRestore() {
 	_ = step.updateRecord(func(record *backuppb.RestoreRecord) { // The next attempt repeats a failure.
 		switch restore := record.Restore; {
 		case state == restoreOpening && record.Timestamp == 0:
-		case state == restoreClosing && isPermanent(err):
+		case state == restoreClosing && record.Timestamp == 0 && isPermanent(err):
 			restore.State, restore.Error = restoreOpening, convertError(err).Message
 		default:
 			restore.HasFailed, restore.Error = isPermanent(err), convertError(err).Message
@@ -165,9 +154,15 @@ func (task *task) advanceRestore() {
 
 func (step *restoreStep) runState() (err error) {
 	restore := step.record.Restore
-	if restore.State == restoreOpening && step.record.Timestamp == 0 {
+	switch {
+	case restore.State == restoreOpening && step.record.Timestamp == 0:
 		return step.openShards(restoreCancelled)
-	} else if restore.State == restoreClosing {
+	case restore.State < restoreOpening && step.record.ClusterId != uint64(step.ClusterID): // A recovery may have lost any of its writes.
+		return step.updateRecord(func(record *backuppb.RestoreRecord) {
+			record.ClusterId, record.FinishedSpans, record.Restore.State = uint64(step.ClusterID), nil, restoreClosing
+			record.Restore.RestoredRowCount, record.Restore.RestoredRowBytes = 0, 0
+		})
+	case restore.State == restoreClosing:
 		err = step.logRestore(&shardpb.Restore{Id: step.record.Id, Step: shardpb.Restore_STEP_CLOSE, Span: pb.NewSpan(keyspan.Span{})})
 	}
 	if err == nil {
@@ -176,6 +171,8 @@ func (step *restoreStep) runState() (err error) {
 	switch {
 	case err != nil:
 		return err
+	case restore.State == restoreClosing && step.record.Timestamp != 0:
+		return step.finishState()
 	case restore.State == restoreClosing:
 		return step.fixLedger()
 	case restore.State == restoreCopyingLedger:

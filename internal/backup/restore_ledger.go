@@ -42,6 +42,9 @@ func (step *restoreStep) copyHolds() error {
 		return err
 	}
 	holds := selectHolds(step.source.State.Settings.GetLegalHolds(), step.record.Restore.Source.Span.GetKeySpan(), plan)
+	if len(step.Purges.Holds.ListLegalHolds()) > 0 { // The shards may already follow those of an earlier attempt.
+		holds = nil
+	}
 	err = step.awaitCall(func(done func(*pb.Error)) {
 		step.Purges.Holds.RestoreHolds(holds, func() *pb.Error { return step.checkState(step.restore) }, done)
 	})
@@ -249,7 +252,8 @@ func (step *restoreStep) attachSource() error {
 		return nil
 	}
 	ledger := step.source.Ledger
-	segment, isWriter := &backuppb.Segment{Summary: ledger.State.Summary}, ledger.State.Summary.WriterClusterId == uint64(step.ClusterID)
+	segment, isWriter := &backuppb.Segment{Summary: proto.CloneOf(ledger.State.Summary)}, step.ownsLedger(ledger)
+	segment.Summary.WriterClusterId = uint64(step.ClusterID)
 	err := (&changeCollector{task: step.task, ledger: ledger}).addMarks(segment)
 	if err == nil && isWriter {
 		err = addURL(step.source.url, step.appendSegment(ledger, segment))

@@ -55,7 +55,8 @@ func (handler *shardHandler) surveyShard() {
 			response := handler.checkReceipts(state)
 			response.Survey = &coordinatorpb.ShardSurvey{
 				HighestTimestamp: uint64(state.HighestTimestamp), RequestTimestampBound: uint64(machine.GetRequestTimestampBound()),
-				RuleChecksum: handler.coordinator.getRuleChecksum(state), HasDeletesOrRules: state.HasDeletesOrRules(),
+				RuleChecksum:      handler.coordinator.getRuleChecksum(state),
+				HasDeletesOrRules: state.HasDeletesOrRules() || machine.GetTree().HasVersions(),
 			}
 			return response
 		})

@@ -92,6 +92,11 @@ func requestBackup(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
 // createBackup returns the timestamp of a new base.
 func (scenario *scenario) createBackup() uint64 {
 	scenario.t.Helper()
+	if scenario.successor.plan != nil { // A recovery before the directory's first write leaves it with the first version.
+		requireCall(scenario, func(gateway *node.Node, done func(any, *pb.Error)) {
+			gateway.Directory.FinalizeVersion(newRelease, nil, func(failure *pb.Error) { done(nil, failure) })
+		})
+	}
 	requested := requireCall(scenario, requestBackup).RequestedTimestamp
 	return scenario.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.BaseTimestamp >= requested }).BaseTimestamp
 }

@@ -222,8 +222,10 @@ type RestoreRecord struct {
 	// The progress of the current state. It may omit finished work.
 	FinishedSpans []*tidemarkpb.Span `protobuf:"bytes,7,rep,name=finished_spans,json=finishedSpans,proto3" json:"finished_spans,omitempty"`
 	// What has started it, with the chosen timestamp and without the fence.
-	Request       *tidemarkpb.RestoreClusterRequest `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
-	FenceToken    uint64                            `protobuf:"fixed64,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	Request    *tidemarkpb.RestoreClusterRequest `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
+	FenceToken uint64                            `protobuf:"fixed64,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	// The cluster that has made the progress.
+	ClusterId     uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *RestoreRecord) GetRequest() *tidemarkpb.RestoreClusterRequest {
 func (x *RestoreRecord) GetFenceToken() uint64 {
 	if x != nil {
 		return x.FenceToken
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -579,7 +588,7 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\x8c\x03\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xab\x03\n" +
 	"\rRestoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
@@ -590,7 +599,10 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x0efinished_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\rfinishedSpans\x12<\n" +
 	"\arequest\x18\b \x01(\v2\".tidemark.v1.RestoreClusterRequestR\arequest\x12\x1f\n" +
 	"\vfence_token\x18\t \x01(\x06R\n" +
-	"fenceToken\"\xf9\x03\n" +
+	"fenceToken\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterId\"\xf9\x03\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
