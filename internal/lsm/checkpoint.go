@@ -50,12 +50,16 @@ func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp
 
 // Publish writes the checkpoint and makes it the one that Open recovers. It may run concurrently
 // with the writer, readers and a compaction, and may be called again after syscall.ENOSPC.
-func (checkpoint *Checkpoint) Publish() error {
+func (checkpoint *Checkpoint) Publish() (err error) {
 	if checkpoint.isPublished {
 		return nil
 	}
 	tree := checkpoint.tree
-	defer tree.engine.tryRemoveObsoleteFiles()
+	defer func() {
+		if err != nil { // Otherwise the next flush would wait for the removal of other trees' tables, which can take seconds.
+			tree.engine.tryRemoveObsoleteFiles()
+		}
+	}()
 	view := tree.peekView()
 	if view == nil {
 		return ErrClosed

@@ -18,6 +18,10 @@ const (
 	maxRevisedGarbageFraction = 0.1
 	// The smallest inputs are merged while they are at most 1/mergedShareDivisor of the tree.
 	mergedShareDivisor = 64
+	// holeCostBytes is the sequential write that costs a disk as much as one hole, which is a discard and two partial pages.
+	holeCostBytes = 64 << 10
+	// Up to minScatteredHoleCount holes delay no log write.
+	minScatteredHoleCount = 64
 )
 
 // revisionState is the part of a tableFile that concerns the other revisions in the same file. fileSet.mutex guards it.
@@ -53,11 +57,19 @@ func (current *version) selectRevisedTables(inputs []liveTable) (revised []liveT
 			return table.Number(reference.Number) == file.number && reference.Length != 0
 		})
 		isOwn := current.span.ContainsSpan(file.Span) && current.engine.manifest.GetReferenceCount(file.number) == 1
-		if isLarge && !isFragmented && hasLength && isOwn && file.CanBeRevised() {
+		isScattered := current.estimatePointGarbageCount(live)*holeCostBytes > max(file.StoredBytes, minScatteredHoleCount*holeCostBytes)
+		if isLarge && !isFragmented && !isScattered && hasLength && isOwn && file.CanBeRevised() {
 			revised = append(revised, live)
 		}
 	}
 	return revised
+}
+
+// estimatePointGarbageCount returns the number of overwritten versions and point deletes that an erasure drops from live.
+// Unlike the rows of a range delete, each may need a hole of its own.
+func (current *version) estimatePointGarbageCount(live liveTable) int64 {
+	sampledCount := float64(live.file.EntryCount) * float64(current.estimateShadowedBytes(live)) / float64(live.file.StoredBytes)
+	return int64(max(sampledCount, live.file.Deletes.EstimateCount(current.deleteThreshold)))
 }
 
 // getFragmentedBytes returns the space of the pages that are partly holes.

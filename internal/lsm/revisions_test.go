@@ -209,3 +209,29 @@ func TestCopyThatOverlappedATrimIsTrimmedAgain(t *testing.T) {
 		model.finishErasure()
 	}
 }
+
+func TestErasureMergesATableWithScatteredGarbage(t *testing.T) {
+	model := newErasureModel(t, 1, 1, 10_000)
+	for index := range 200 {
+		model.deleteRows(40*index, 1)
+	}
+	model.publishCheckpoint(0)
+	model.compactTables(0, 1)
+	model.publishCheckpoint(model.clock)
+	model.finishErasure()
+	require.Zero(t, model.engine.GetStats().RevisionCount)
+}
+
+func TestCheckpointDoesNotWaitForATrim(t *testing.T) {
+	model := newErasureModel(t, 1, 1, 2000)
+	view, erasedValue := model.AcquireView(), model.rows[100].Value[8:20]
+	model.deleteRows(100, 10)
+	model.publishCheckpoint(model.clock)
+	require.NoError(t, model.runErasure())
+	view.Release()
+
+	model.publishCheckpoint(model.clock)
+	require.True(t, model.isOnDisk(erasedValue))
+	require.NoError(t, model.engine.Reclaim(0))
+	require.False(t, model.isOnDisk(erasedValue))
+}

@@ -154,10 +154,12 @@ func (handle file) PunchHole(offset, length int64) error {
 		if err != nil {
 			return &fs.PathError{Op: "punch a hole in", Path: handle.Name(), Err: err}
 		}
-		offset = stepEnd
-		if offset < end {
-			time.Sleep(time.Since(startTime))
+		// The pages at a hole's ends are zeroed in the page cache. One Sync of thousands would fill the disk's queue.
+		if err := handle.StartWriteback(); err != nil {
+			return err
 		}
+		offset = stepEnd
+		time.Sleep(time.Since(startTime))
 	}
 	return nil
 }
