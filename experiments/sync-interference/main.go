@@ -19,17 +19,17 @@ import (
 )
 
 const (
-	nodeCount    = 5
-	segmentBytes = 64 << 20
-	batchBytes   = 56 << 10
-	batchPeriod  = 1500 * time.Microsecond
-	chunkBytes   = 512 << 10
+	nodeCount   = 5
+	batchBytes  = 56 << 10
+	batchPeriod = 1500 * time.Microsecond
+	chunkBytes  = 512 << 10
 )
 
 var (
 	directory  = flag.String("dir", ".", "directory on the disk to measure")
 	modes      = flag.String("modes", "none", "comma-separated modes, each a +-separated list of options")
 	duration   = flag.Duration("duration", 5*time.Second, "length of each mode")
+	logMiB     = flag.Int64("log-mib", 64, "size of the file that each log overwrites in a cycle")
 	tableMiB   = flag.Int("table-mib", 128, "size of a table")
 	averageMiB = flag.Int("average-mib", 50, "table MiB that each node writes per second on average")
 	burstMiB   = flag.Int("burst-mib", 400, "table MiB per second that a writer can produce")
@@ -50,7 +50,7 @@ func requireNoError(err error) {
 }
 
 func syncLog(file *os.File, deadline time.Time) (latencies []time.Duration) {
-	for offset := int64(0); time.Now().Before(deadline); offset = (offset + batchBytes) % (segmentBytes - batchBytes) {
+	for offset := int64(0); time.Now().Before(deadline); offset = (offset + batchBytes) % (*logMiB<<20 - batchBytes) {
 		startTime := time.Now()
 		require(file.WriteAt(content[:batchBytes], offset))
 		requireNoError(unix.Fdatasync(int(file.Fd())))
@@ -114,7 +114,9 @@ func main() {
 	var logs [nodeCount]*os.File
 	for node := range logs {
 		logs[node] = require(os.Create(filepath.Join(root, fmt.Sprint("log", node))))
-		require(logs[node].Write(slices.Repeat(content, segmentBytes/chunkBytes)))
+		for range *logMiB << 20 / chunkBytes {
+			require(logs[node].Write(content))
+		}
 		requireNoError(logs[node].Sync())
 		writeTable(filepath.Join(root, fmt.Sprint(node, "-reused")), nil)
 	}

@@ -38,6 +38,8 @@ type PlanOptions struct {
 	ReadThreshold hlc.Timestamp
 	// ToleratesGarbage trades space for less rewriting.
 	ToleratesGarbage bool
+	// IsErasureImminent omits rewrites that the erasure would repeat: it doubles FanIn, and MinReclaimedFraction needs IsDiskFull.
+	IsErasureImminent bool
 	// MinReclaimedFraction, unless it is zero, is the fraction of garbage at which single tables are rewritten,
 	// if that writes at most MaxReclamationBytes.
 	MinReclaimedFraction float64
@@ -88,7 +90,7 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 	var reclamationBytes int64
 	if reclaimed, outputBytes := view.selectReclamation(options); reclaimed != nil && options.IsDiskFull {
 		inputs, priority, reclamationBytes, readThreshold = reclaimed, fullDiskPriority, outputBytes, 0
-	} else if len(inputs) == 0 {
+	} else if len(inputs) == 0 && !options.IsErasureImminent {
 		inputs, priority, reclamationBytes = reclaimed, 0, outputBytes
 	}
 	if len(inputs) == 0 {
@@ -144,6 +146,9 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.
 	var newerBytes int64
 	fanIn := cmp.Or(options.FanIn, defaultFanIn)
+	if options.IsErasureImminent {
+		fanIn *= 2
+	}
 	for index, live := range slices.Backward(current.tables) {
 		if len(current.tables)-index >= fanIn && int64(fanIn-1)*live.spanBytes <= newerBytes+newerBytes/4 {
 			inputs = current.tables[index:]

@@ -185,6 +185,16 @@ func TestTieringBoundsTablesAndWriteAmplification(t *testing.T) {
 	require.Less(t, stats.CompactedBytes, 4*stats.FlushedBytes)
 }
 
+func TestImminentErasureDefersMergesUpToTwiceTheFanIn(t *testing.T) {
+	shard, keys := newFixture(t), makeNumberedKeys(2*defaultFanIn*200)
+	for tableCount := 1; tableCount <= 2*defaultFanIn; tableCount++ {
+		shard.putKeys(hlc.Timestamp(tableCount), keys[200*(tableCount-1):][:200]...)
+		shard.publishCheckpoint(0)
+		require.Equal(t, tableCount >= defaultFanIn, shard.PlanCompaction(PlanOptions{}) != nil)
+		require.Equal(t, tableCount == 2*defaultFanIn, shard.PlanCompaction(PlanOptions{IsErasureImminent: true}) != nil)
+	}
+}
+
 func TestSplitKeyIsAShortSeparatorNearTheMiddle(t *testing.T) {
 	shard := newFixture(t)
 	require.Nil(t, shard.FindSplitKey())

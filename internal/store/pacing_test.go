@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,4 +90,31 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 
 	store.Erasure.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
 	require.EqualValues(t, 150, getRateMiB(600))
+}
+
+func TestCompactionsYieldWhileLogWritesAreDelayed(t *testing.T) {
+	cluster := startTestClusterWithMemory(t, 5, 256<<20)
+	leader := cluster.waitForLeader()
+	follower := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node != leader })]
+	store := follower.store
+	getRateMiB := func() float64 {
+		store.Erasure.SetPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))
+		store.Scheduler.SweepReplicas(store.options.Loop.GetMonotonicTime())
+		return store.Scheduler.ComputeCompactionRate(600<<20) / (1 << 20)
+	}
+	writeWithLogStalled := func(isStalled bool) {
+		follower.process.SetStalled(env.TaskLog, isStalled)
+		cluster.put("key", "value")
+		cluster.world.RunFor(300 * time.Millisecond)
+	}
+	writeWithLogStalled(true)
+	require.EqualValues(t, 20, getRateMiB())
+	for range 3 {
+		writeWithLogStalled(false)
+	}
+	require.EqualValues(t, 150, getRateMiB())
+
+	writeWithLogStalled(true)
+	store.Erasure.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
+	require.EqualValues(t, 75, getRateMiB(), "a late erasure keeps half of its rate")
 }

@@ -22,10 +22,14 @@ const (
 	minTableBytesPerSecond = 32 << 20
 	// maxCompactionDelay is the time in which the compactions that are due would end at their rate.
 	maxCompactionDelay = 10 * time.Second
-	// While the node lacks cores, compactions that are not urgent yield to requests, with these values
+	// While the node lacks cores or disk bandwidth, compactions that are not urgent yield to requests, with these values
 	// instead. See journal/overload-recovery.md.
 	minYieldingBytesPerSecond = 4 << 20
 	maxYieldingDelay          = 30 * time.Second
+	// While log writes queue for longer than toleratedQueueDelay, flushes and compactions each write only bytesPerQueueDelay
+	// in the time of the excess. The tolerance covers the wait for the loop's next cycle.
+	toleratedQueueDelay = 2 * time.Millisecond
+	bytesPerQueueDelay  = 64 << 10
 	// Below maxNodeGarbageFraction of garbage in all tables, a shard keeps more before it is rewritten.
 	maxNodeGarbageFraction = 0.25
 )
@@ -83,7 +87,13 @@ func (scheduler *Scheduler) pauseTask(pacer *pacer, costSeconds float64) {
 func (scheduler *Scheduler) PaceFlush(byteCount int) {
 	budget := float64(scheduler.GetBufferBudget())
 	headroom := min(max(4*(1-float64(scheduler.engine.GetBufferBytes())/budget), 0), 1)
-	scheduler.pauseTask(&scheduler.compactions.flushPacer, headroom*float64(byteCount)/max(budget/16, minTableBytesPerSecond))
+	rate := min(max(budget/16, minTableBytesPerSecond), max(scheduler.computeDiskRate(), minYieldingBytesPerSecond))
+	scheduler.pauseTask(&scheduler.compactions.flushPacer, headroom*float64(byteCount)/rate)
+}
+
+// computeDiskRate returns the bytes per second that the log's queue delay permits, or +Inf. It is safe for concurrent use.
+func (scheduler *Scheduler) computeDiskRate() float64 {
+	return bytesPerQueueDelay / max(scheduler.log.EstimateQueueDelay()-toleratedQueueDelay, 0).Seconds()
 }
 
 // PaceCompaction runs in a compaction's task.
@@ -96,10 +106,14 @@ func (scheduler *Scheduler) PaceCompaction(byteCount int) {
 func (scheduler *Scheduler) ComputeCompactionRate(backlogByteCount int64) float64 {
 	state := &scheduler.compactions
 	backlogBytes, slack := float64(backlogByteCount), scheduler.Erasure.GetSlack()
-	if !state.isUrgent.Load() && scheduler.Executor.IsSaturated() {
-		return max(backlogBytes/min(slack, maxYieldingDelay).Seconds(), minYieldingBytesPerSecond)
+	maxRate := max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
+	minRate := max(backlogBytes/maxYieldingDelay.Seconds(), minYieldingBytesPerSecond)
+	if state.isUrgent.Load() {
+		minRate = maxRate / 2
+	} else if scheduler.Executor.IsSaturated() {
+		maxRate = max(backlogBytes/slack.Seconds(), minRate)
 	}
-	return max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
+	return min(max(scheduler.computeDiskRate(), minRate), maxRate)
 }
 
 // getDueBytes returns the input of plan that is due within maxCompactionDelay. An erasure that is on schedule has a
@@ -154,6 +168,8 @@ func (scheduler *Scheduler) startCompactions() {
 		}
 		options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
 		options.EraseThrough = scheduler.getErasureTarget(local, options.ReadThreshold, physicalTime)
+		options.IsErasureImminent = !state.isSpaceNeeded &&
+			scheduler.Erasure.isErasureImminent(local.ID, local.Replica.GetState().GCThreshold, physicalTime)
 		plan := local.Replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})

@@ -40,3 +40,24 @@ func TestShardsRewriteOncePerPeriodAndAtDifferentTimes(t *testing.T) {
 	}
 	require.InDelta(t, shardCount*secondCount/58, stepCount, shardCount)
 }
+
+func TestErasureIsImminentOnlyShortlyBeforeTheShardTargetRises(t *testing.T) {
+	schedule := &ErasureSchedule{NodeID: 1, History: time.Hour, ErasureDeadline: 24 * time.Hour}
+	var previousTarget hlc.Timestamp
+	imminentMinuteCount, stepCount := 0, 0
+	for minute := range 3 * 24 * 60 {
+		now := hlc.MinValidTimestamp.Add(time.Duration(minute) * time.Minute)
+		threshold := now.Add(-schedule.History)
+		target := schedule.getShardTarget(2, threshold, now)
+		if minute > 0 && target != previousTarget {
+			require.EqualValues(t, imminentErasureDelay/time.Minute, imminentMinuteCount)
+			imminentMinuteCount, stepCount = 0, stepCount+1
+		}
+		previousTarget = target
+		if schedule.isErasureImminent(2, threshold, now) {
+			imminentMinuteCount++
+		}
+		require.False(t, schedule.isErasureImminent(2, threshold, now.Add(24*time.Hour)), "a hold has stopped the GC threshold")
+	}
+	require.GreaterOrEqual(t, stepCount, 3)
+}
