@@ -83,7 +83,7 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	for _, sample := range []any{"name", []byte("key"), [][]byte{[]byte("key")}, span, &batch, &pb.ScanVersionsRequest{Span: span.toProto()}} {
 		samples[reflect.TypeOf(sample)] = sample
 	}
-	samples[reflect.TypeFor[[]Span]()] = span
+	samples[reflect.TypeFor[[]Span]()], samples[reflect.TypeFor[time.Duration]()] = span, time.Hour
 	samples[reflect.TypeFor[int]()] = 1
 	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
 	samples[reflect.TypeFor[LoadOptions]()] = LoadOptions{AsOf: Timestamp(testTimestamp)}
@@ -113,6 +113,11 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	}
 	if method.Name == "Scan" {
 		for _, err := range client.Scan(ctx, span, ScanOptions{}).All() {
+			return err
+		}
+	}
+	if policies, isListing := results[0].Interface().(iter.Seq2[RetentionPolicy, error]); isListing {
+		for _, err := range policies {
 			return err
 		}
 	}
