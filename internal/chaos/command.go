@@ -111,6 +111,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVarP(&outputFormat, "output", "o", "table", "table, or json for one object per scenario")
 	flags.BoolVar(&options.IsShort, "short", false, "use small sizes, and enforce no limit on speed")
 	flags.Float64Var(&options.Rate, "rate", 0, "replace the scenario's load, or its measured peak, with this many rows per second")
+	flags.Float64Var(&options.LoadShare, "load-share", 0, "run a scenario of node faults at this share of its measured peak, such as 0.7")
 	flags.DurationVar(&options.Duration, "duration", 0, "replace the length of a scenario that repeats its faults")
 	flags.StringVar(&options.Directory, "dir", "", "where the nodes' data goes (default: the temporary directory)")
 	flags.DurationVar(&options.TimelineInterval, "timeline", 0,

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,8 +58,8 @@ func init() {
 
 func (harness *Harness) startClusterAtFleetRate() workload.Config {
 	config := harness.newBenchmarkConfig()
-	config.Load.Rate = cmp.Or(harness.Rate, selectSize(harness, fleetRate, config.Load.Rate))
 	harness.StartCluster(config)
+	config.Load.Rate = harness.selectRate(config.Load, selectSize(harness, fleetRate, config.Load.Rate))
 	return config.Load
 }
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -73,7 +74,7 @@ func injectTwoFailures(harness *Harness, round int, leader, other *local.Node) {
 
 func (fault failover) runRounds(harness *Harness) {
 	config := harness.newBenchmarkConfig()
-	rate := failoverLoadShare * harness.startClusterAtPeak(config)
+	rate := cmp.Or(harness.LoadShare, failoverLoadShare) * harness.startClusterAtPeak(config)
 	harness.startLoadAt(config.Load, rate)
 	before := harness.MeasureLoad(selectSize(harness, 3*time.Second, 200*time.Millisecond))
 	harness.RecordMetric("no_fault_rows_per_second", before.RowsPerSecond)

@@ -19,9 +19,8 @@ func init() {
 	})
 }
 
-// throttleNode lets the node run for a twentieth of the time, as a CPU quota would, until stop is called.
-func (harness *Harness) throttleNode(node *local.Node) (stop func()) {
-	const runTime, pauseTime = 10 * time.Millisecond, 190 * time.Millisecond
+// throttleNode lets the node run for runTime after each pauseTime, as a CPU quota would, until stop is called.
+func (harness *Harness) throttleNode(node *local.Node, runTime, pauseTime time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(harness.Context)
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -53,7 +52,7 @@ func runLaggingFollower(harness *Harness) {
 	}
 
 	harness.PrintProgress("throttling node %d", follower.ID)
-	stopThrottling := harness.throttleNode(follower)
+	stopThrottling := harness.throttleNode(follower, 10*time.Millisecond, 190*time.Millisecond)
 	defer stopThrottling()
 	for range harness.getDuration(40*time.Second) / windowDuration {
 		lagging.addWindow(harness, harness.MeasureLoad(windowDuration))

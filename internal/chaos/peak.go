@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,15 +22,27 @@ func (harness *Harness) newBenchmarkConfig() ClusterConfig {
 
 // startClusterAtPeak starts a cluster and returns its peak: the rows per second that it
 // acknowledges with config.Load.Concurrency calls in flight, after a warm-up. Options.Rate replaces the measurement.
-func (harness *Harness) startClusterAtPeak(config ClusterConfig) (peakRate float64) {
+func (harness *Harness) startClusterAtPeak(config ClusterConfig) float64 {
 	harness.StartCluster(config)
+	return harness.measurePeak(config.Load)
+}
+
+// selectRate returns Options.LoadShare of the peak, or else Options.Rate, or else defaultRate.
+func (harness *Harness) selectRate(load workload.Config, defaultRate float64) float64 {
+	if harness.LoadShare > 0 {
+		return harness.LoadShare * harness.measurePeak(load)
+	}
+	return cmp.Or(harness.Rate, defaultRate)
+}
+
+func (harness *Harness) measurePeak(load workload.Config) (peakRate float64) {
 	if peakRate = harness.Rate; harness.IsShort && peakRate == 0 {
-		peakRate = config.Load.Rate
+		peakRate = load.Rate
 	}
 	if peakRate == 0 {
 		harness.PrintProgress("measuring the peak load")
-		config.Load.Rate = 0
-		harness.StartLoad(config.Load)
+		load.Rate = 0
+		harness.StartLoad(load)
 		harness.Sleep(10 * time.Second)
 		peakRate = harness.MeasureLoad(5 * time.Second).RowsPerSecond
 		harness.closeRunner()

@@ -47,10 +47,7 @@ func runPowerLoss(harness *Harness) {
 	})
 	harness.ExpectTimedAtMost("normal_seconds", time.Since(startTime).Seconds(), 15)
 	measurement := window.Stop()
-	var requestCount float64
-	for _, node := range harness.Cluster.Nodes {
-		requestCount += sumRequests(harness.GetNodeStatus(node))
-	}
+	requestCount := harness.countRequests(harness.Cluster.Nodes...)
 	harness.RecordMetric("requests_per_call", requestCount/(measurement.CallsPerSecond*measurement.Seconds))
 	harness.ExpectOnlyCutoffTimeouts(measurement)
 }

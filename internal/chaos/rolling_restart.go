@@ -19,6 +19,7 @@ func runRollingRestart(harness *Harness) {
 	config := harness.newFleetConfig(selectSize(harness, 9, 5), 20_000)
 	harness.StartCluster(config)
 	harness.runPreSplit(workload.GetSplitKeys(config.Load, selectSize(harness, 90, 10)))
+	config.Load.Rate = harness.selectRate(config.Load, config.Load.Rate)
 	harness.StartLoad(config.Load)
 	harness.SustainLoad(selectSize(harness, 10*time.Second, 0))
 	harness.RecordMetric("undisturbed_longest_write_ms", harness.MeasureLoad(selectSize(harness, 10*time.Second, time.Second/2)).LongestWriteMs)

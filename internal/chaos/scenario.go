@@ -40,6 +40,8 @@ type Options struct {
 	IsShort bool
 	// Rate, if positive, replaces the scenario's rows per second.
 	Rate float64
+	// LoadShare, if positive, sets the load of a scenario of node faults to that share of the peak.
+	LoadShare float64
 	// Duration, if positive, replaces the length of a scenario that repeats its faults.
 	Duration time.Duration
 	// Directory is the parent of the run's directory, which is removed after a pass unless KeepsFiles is set.
