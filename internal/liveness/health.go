@@ -99,7 +99,8 @@ func (report *healthReport) isSlow() bool { return report.shedShare == 1 }
 // GetLeaderShare returns the fraction of its capacity with which node should lead. It is zero for a node that cannot lead,
 // is slow or keeps failing. Such a node still leads a shard that no other can.
 func (monitor *Monitor) GetLeaderShare(node identity.NodeID) float64 {
-	if state := monitor.peers[node]; !monitor.CanLead(node) || state != nil && monitor.getUptime() < state.failures.probationEndTime {
+	state, now := monitor.peers[node], monitor.getUptime()
+	if !monitor.CanLead(node) || state != nil && state.failures.isOnProbation(now, now < monitor.health.busyEndTime) {
 		return 0
 	}
 	return 1 - monitor.getReport(node).shedShare

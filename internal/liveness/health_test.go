@@ -170,3 +170,21 @@ func TestMildlySlowNodeLosesItsShareGraduallyAndIsNotDegraded(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyNodeWaivesTheProbationOfARepeatedCrash(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[3:] {
+			node.SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: 1000, Capacity: 1} })
+		}
+		nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 4, RequestRate: 2000, Capacity: 1} })
+		nodes[1].process.ConsumeCPU(time.Minute)
+		for range 2 {
+			nodes[2].process.Kill()
+			world.RunFor(3 * time.Second)
+			nodes[2] = startNode(world, 2, 5)
+			world.RunFor(time.Second)
+		}
+		require.Equal(t, 1.0, nodes[1].GetLeaderShare(2))
+		require.Zero(t, nodes[3].GetLeaderShare(2))
+	})
+}
