@@ -34,8 +34,9 @@ func (harness *Harness) listCores(count int) string {
 	return strings.Join(cores, ",")
 }
 
-// startOverloadCluster starts a load of overloadFactor times the peak, and returns that peak.
-func (harness *Harness) startOverloadCluster(overloadFactor float64) float64 {
+// startOverloadCluster starts a load of overloadFactor times the peak, and returns that peak. recordLaterPeak ends the load
+// and measures the peak again, which shows how much of a loss is due to the growth of the data.
+func (harness *Harness) startOverloadCluster(overloadFactor float64) (peakRate float64, recordLaterPeak func()) {
 	config := harness.newBenchmarkConfig()
 	// The generator can only outrun nodes that have few cores. The peak here is the highest
 	// throughput at any latency, so it takes more calls in flight than usual.
@@ -46,16 +47,19 @@ func (harness *Harness) startOverloadCluster(overloadFactor float64) float64 {
 	config.Load.Concurrency = 16_384
 	// With small write buffers, flushes and compactions already run while the peak is measured.
 	config.NodeMemoryBytes = overloadedMemoryBytes
-	peakRate := harness.startClusterAtPeak(config)
+	peakRate, peakLoad := harness.startClusterAtPeak(config), config.Load
 	// Above the client's limit, excess calls are refused instead of waiting in the generator.
 	config.Load.Rate, config.Load.Concurrency = overloadFactor*peakRate, 2*client.DefaultMaxPendingCalls
 	harness.StartLoad(config.Load)
-	return peakRate
+	return peakRate, func() {
+		harness.FinishLoad()
+		harness.RecordMetric("later_share_of_peak", harness.saturateCluster(peakLoad, 3*time.Second)/peakRate)
+	}
 }
 
 func runOverload(harness *Harness) {
 	const overloadFactor, recoveryTime, normalWriteP99Ms = 5, 5 * time.Second, 25
-	peakRate := harness.startOverloadCluster(overloadFactor)
+	peakRate, recordLaterPeak := harness.startOverloadCluster(overloadFactor)
 	harness.Runner.SetRate(peakRate / 2)
 	harness.Sleep(2 * time.Second)
 	before := harness.MeasureLoad(3 * time.Second)
@@ -85,4 +89,5 @@ func runOverload(harness *Harness) {
 	harness.ExpectTimedAtMost("after_write_p99_ms", after.WriteP99Ms, max(normalWriteP99Ms, 1.5*before.WriteP99Ms))
 	harness.RecordMetric("overload_longest_write_ms", during.LongestWriteMs)
 	harness.ExpectNoErrors(after)
+	recordLaterPeak()
 }

@@ -14,7 +14,7 @@ func init() {
 
 func runOverloadRecovery(harness *Harness) {
 	const normalShare, overloadFactor, recoverySeconds = 0.7, 2, 2
-	peakRate := harness.startOverloadCluster(overloadFactor)
+	peakRate, recordLaterPeak := harness.startOverloadCluster(overloadFactor)
 	harness.Runner.SetRate(normalShare * peakRate)
 	harness.Sleep(2 * time.Second)
 	before := harness.MeasureLoad(3 * time.Second)
@@ -33,4 +33,5 @@ func runOverloadRecovery(harness *Harness) {
 	harness.ExpectAtMost("other_error_count", float64(during.ErrorCount-during.OverloadedCount-during.CutoffTimeoutCount), 0)
 	harness.ExpectTimedAtMost("after_write_p99_ms", after.WriteP99Ms, 2*before.WriteP99Ms)
 	harness.ExpectTimedAtMost("after_error_count", float64(after.ErrorCount), 0)
+	recordLaterPeak()
 }

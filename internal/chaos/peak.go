@@ -40,18 +40,23 @@ func (harness *Harness) measurePeak(load workload.Config) (peakRate float64) {
 		peakRate = load.Rate
 	}
 	if peakRate == 0 {
-		harness.PrintProgress("measuring the peak load")
-		load.Rate = 0
-		harness.StartLoad(load)
-		harness.Sleep(10 * time.Second)
-		peakRate = harness.MeasureLoad(5 * time.Second).RowsPerSecond
-		harness.closeRunner()
+		peakRate = harness.saturateCluster(load, 10*time.Second)
 	}
 	if peakRate < 1 {
 		harness.Abort("the cluster acknowledged %.1f rows/s under saturating load", peakRate)
 	}
 	harness.RecordMetric("peak_rows_per_second", peakRate)
 	return peakRate
+}
+
+// saturateCluster returns the rows per second of the 5 s after warmUpTime.
+func (harness *Harness) saturateCluster(load workload.Config, warmUpTime time.Duration) float64 {
+	harness.PrintProgress("measuring the peak load")
+	load.Rate = 0
+	harness.StartLoad(load)
+	defer harness.closeRunner()
+	harness.Sleep(warmUpTime)
+	return harness.MeasureLoad(5 * time.Second).RowsPerSecond
 }
 
 // startLoadAt starts load at rate, and lets it settle.
