@@ -1,0 +1,81 @@
+package directory_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// startReads reads each shard at its leader. The shards' rates are log-normal, and each varies from second to second.
+func (fleet *fleet) startReads(shardCount int, totalRate float64) (requestCounts []float64) {
+	const interval, rateSigma, variationSigma = 100 * time.Millisecond, 1.2, 0.4
+	random, weights, totalWeight := fleet.newRandom(), make([]float64, shardCount), 0.0
+	for index := range weights {
+		weights[index] = math.Exp(rateSigma * min(random.NormFloat64(), 2.3))
+		totalWeight += weights[index]
+	}
+	requestCounts = make([]float64, len(fleet.nodes))
+	isSystem := func(descriptor *pb.ShardDescriptor) bool { return descriptor.GetShardID().IsSystem() }
+	for index, descriptor := range slices.DeleteFunc(fleet.listDescriptors(), isSystem) {
+		var sendReads func()
+		dueCount, factor, stepCount := 0.0, 1.0, index
+		sendReads = func() {
+			fleet.world.Schedule(interval, sendReads)
+			stepCount++
+			if stepCount%int(time.Second/interval) == 0 {
+				factor = math.Exp(variationSigma * random.NormFloat64())
+			}
+			dueCount += totalRate * weights[index] / totalWeight * factor * interval.Seconds()
+			for _, member := range descriptor.Replicas {
+				target := fleet.nodes[member.GetNode()-1]
+				if dueCount < 1 || fleet.isCutOff[target.id] || target.Store.GetRoute(descriptor.GetShardID()).GetLeaderNodeId() != uint32(target.id) {
+					continue
+				}
+				for ; dueCount >= 1; dueCount-- {
+					requestCounts[target.id-1]++
+					request := &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(index)}}
+					target.process.Post(func() { target.Serve(request, func(*pb.Response) {}) })
+				}
+			}
+		}
+		sendReads()
+	}
+	return requestCounts
+}
+
+func TestUnevenLoadCausesFewTransfers(t *testing.T) {
+	const nodeCount, shardCount, nodeRate = 12, 360, 600
+	fleet := newFleet(t, nodeCount)
+	fleet.preSplit(shardCount)
+	fleet.world.RunFor(5 * time.Second)
+	requestCounts := fleet.startReads(shardCount, nodeCount*nodeRate)
+	measure := func(name string, duration time.Duration) (transferCount int, highestLoad float64) {
+		clear(requestCounts)
+		transferCount = fleet.runPhase(name, func() { fleet.world.RunFor(duration) })
+		var total, activeCount float64
+		for _, count := range requestCounts {
+			total, activeCount = total+count, activeCount+min(count, 1)
+		}
+		highestLoad = slices.Max(requestCounts) * activeCount / total
+		t.Logf("the busiest node has %.3f times the mean load", highestLoad)
+		return transferCount, highestLoad
+	}
+	measure("first balancing", 15*time.Second)
+	steadyCount, steadyLoad := measure("steady", 20*time.Second)
+	for _, target := range fleet.nodes {
+		fleet.isCutOff[target.id] = target.config.Zone == getZone(1)
+	}
+	cutCount, _ := measure("zone cut off", 3*time.Second)
+	laterCutCount, cutLoad := measure("zone stays cut off", 10*time.Second)
+	clear(fleet.isCutOff)
+	returnCount, _ := measure("zone returns", 3*time.Second)
+	laterReturnCount, returnLoad := measure("zone has returned", 10*time.Second)
+	require.Less(t, steadyCount, shardCount/10)
+	require.Less(t, max(cutCount+laterCutCount, returnCount+laterReturnCount), shardCount/zoneCount)
+	require.Less(t, max(steadyLoad, cutLoad, returnLoad), 1.25)
+}
