@@ -24,10 +24,14 @@ type Catalog struct {
 	idsByStart []identity.ShardID
 	// replicaCounts has no zero values.
 	replicaCounts map[identity.NodeID]int
+	// shardCounts is indexed by the number of voters.
+	shardCounts map[int]int
 }
 
 // New returns an empty Catalog.
-func New() *Catalog { return &Catalog{replicaCounts: map[identity.NodeID]int{}} }
+func New() *Catalog {
+	return &Catalog{replicaCounts: map[identity.NodeID]int{}, shardCounts: map[int]int{}}
+}
 
 // Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
 // It returns the shards that record has replaced, and so removed.
@@ -118,8 +122,22 @@ func (catalog *Catalog) ListReplicaNodes() []identity.NodeID {
 	return slices.DeleteFunc(slices.Clone(catalog.nodeIDs), func(node identity.NodeID) bool { return catalog.replicaCounts[node] == 0 })
 }
 
-// addReplicaCounts adds delta to the count of each node of descriptor, which may be nil.
+// GetMaxVoterCount returns the highest number of voters of a shard, or zero.
+func (catalog *Catalog) GetMaxVoterCount() (maxCount int) {
+	for voterCount, shardCount := range catalog.shardCounts {
+		if shardCount > 0 {
+			maxCount = max(maxCount, voterCount)
+		}
+	}
+	return maxCount
+}
+
+// addReplicaCounts adds delta to the counts of descriptor, which may be nil, and of its nodes.
 func (catalog *Catalog) addReplicaCounts(descriptor *pb.ShardDescriptor, delta int) {
+	if descriptor == nil {
+		return
+	}
+	catalog.shardCounts[descriptor.CountVoters()] += delta
 	for _, replica := range descriptor.GetReplicas() {
 		node := replica.GetNode()
 		catalog.replicaCounts[node] += delta

@@ -134,15 +134,36 @@ func TestFeedsKeepTheirRateOnALateLoop(t *testing.T) {
 	}
 }
 
-// discardingExecutor keeps the planner, which does not run on the loop, out of a benchmark.
-type discardingExecutor struct{ env.Executor }
+func TestPassOverAllShardsYieldsToTheLoop(t *testing.T) {
+	world := simenv.NewWorld(1)
+	process := world.StartProcess()
+	planning, executor := newFleetService(process), &countingExecutor{}
+	planning.options.Executor = executor
+	planning.mover.startPlan(0)
+	require.Zero(t, executor.taskCount)
+	world.RunFor(time.Second)
+	require.Equal(t, 1, executor.taskCount)
 
-func (discardingExecutor) Submit(env.TaskClass, func()) {}
+	loading := newService(planning.options, 1)
+	loading.initialize(makeFleetRecords())
+	require.Len(t, loading.catalog.ListRecords(), shardsPerStep)
+	loading.Stop()
+	world.RunFor(time.Second)
+	require.Len(t, loading.catalog.ListRecords(), shardsPerStep)
+}
+
+// countingExecutor keeps the planner, which does not run on the loop, out of a benchmark.
+type countingExecutor struct {
+	env.Executor
+	taskCount int
+}
+
+func (executor *countingExecutor) Submit(env.TaskClass, func()) { executor.taskCount++ }
 
 // BenchmarkServiceStep times the service's longest callbacks on the loop.
 func BenchmarkServiceStep(b *testing.B) {
 	service := newFleetService(simenv.NewWorld(1).StartProcess())
-	service.options.Executor = discardingExecutor{}
+	service.options.Executor = &countingExecutor{}
 	for _, node := range service.catalog.GetNodeIDs() {
 		service.nodes[node].summary = makeFleetReport(node).Summary
 	}
@@ -151,12 +172,7 @@ func BenchmarkServiceStep(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"load records", func() {
-			started := newService(service.options, 1)
-			for _, record := range records {
-				started.applyRecord(record)
-			}
-		}},
+		{"load records", func() { newService(service.options, 1).initialize(records) }},
 		{"tick with a plan", func() {
 			service.computeClusterLoad()
 			service.finishDecommissions()

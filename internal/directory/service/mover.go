@@ -134,23 +134,33 @@ func (mover *mover) isTarget(node identity.NodeID) bool {
 func (mover *mover) startPlan(now time.Duration) {
 	mover.topology = mover.makeTopology()
 	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
+	shardIDs, sequence := slices.Clone(mover.catalog.GetShardIDs()), mover.catalog.GetLastSequence()
 	input := placement.Input{
-		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, len(mover.catalog.GetShardIDs())),
+		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, 0, len(shardIDs)),
 		CanBalance: !mover.options.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
-	for index, shardID := range mover.catalog.GetShardIDs() {
+	mover.isPlanning = true
+	mover.runInSteps(len(shardIDs), func(index int) {
+		shardID := shardIDs[index]
+		descriptor := mover.catalog.GetShard(shardID)
+		if descriptor == nil { // It has merged since the first step.
+			return
+		}
 		usage := mover.usages[shardID]
 		_, isPinned := mover.pins[shardID]
-		input.Shards[index] = placement.Shard{
-			Descriptor: mover.catalog.GetShard(shardID), Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
+		input.Shards = append(input.Shards, placement.Shard{
+			Descriptor: descriptor, Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
 			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned,
-		}
-	}
+		})
+	}, func() { mover.submitPlan(input, sequence) })
+}
+
+// submitPlan takes an input that has every record up to sequence.
+func (mover *mover) submitPlan(input placement.Input, sequence uint64) {
 	job := mover.preSplit
 	if job.isRunning() {
-		input.PreSplit, job.sequence = job.assignment, mover.catalog.GetLastSequence()
+		input.PreSplit, job.sequence = job.assignment, sequence
 	}
-	mover.isPlanning = true
 	mover.options.Executor.Submit(env.TaskBackground, func() {
 		plan := placement.MakePlan(input)
 		mover.options.Loop.Post(func() {

@@ -141,9 +141,6 @@ func (service *Service) listDescriptors() []*pb.ShardDescriptor {
 
 // getReplicationFactor returns the highest number of voters of a shard. Shards differ only if their cluster was upgraded while it grew.
 func (service *Service) getReplicationFactor() int {
-	replicationFactor := 1
-	for _, descriptor := range service.listDescriptors() {
-		replicationFactor = max(replicationFactor, descriptor.CountVoters())
-	}
-	return replicationFactor
+	directoryShard := service.options.Store.GetRoute(identity.DirectoryShardID).GetShard()
+	return max(1, directoryShard.CountVoters(), service.catalog.GetMaxVoterCount())
 }

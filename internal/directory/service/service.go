@@ -154,7 +154,7 @@ func (service *Service) decodePage(response *pb.Response) ([]*directorypb.Record
 	return records, nil
 }
 
-// initialize makes the first write, which fences earlier services and may found the cluster.
+// initialize loads records, and then makes the first write.
 func (service *Service) initialize(records []*directorypb.Record) {
 	slices.SortFunc(records, func(left, right *directorypb.Record) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	recoveries := service.options.Recoveries
@@ -163,9 +163,14 @@ func (service *Service) initialize(records []*directorypb.Record) {
 	if !isAdopted {
 		records, discardedKeys = removeDiscardedShards(records, recoveries.GetLastPlan())
 	}
-	for _, record := range records {
-		service.applyRecord(record)
-	}
+	service.runInSteps(len(records), func(index int) { service.applyRecord(records[index]) }, func() {
+		service.makeFirstWrite(isAdopted, discardedKeys)
+	})
+}
+
+// makeFirstWrite fences earlier services, and may found the cluster.
+func (service *Service) makeFirstWrite(isAdopted bool, discardedKeys []catalog.Key) {
+	recoveries := service.options.Recoveries
 	service.mover.loadLayout()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 && !isAdopted {
