@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"hash/crc32"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -81,7 +82,7 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 	isBypassed := connections.IsBypassed(leader)
 	call.isBypass = isBypassed
 	if isBypassed && call.rotation == 0 {
-		call.rotation = uint32(segment.Route.Shard.Id) // The followers share the forwarding.
+		call.rotation = selectForwarder(segment.Route, call.Span.Start)
 	}
 	node := call.SelectNode(segment.Route, func(node identity.NodeID) bool {
 		if node == leader {
@@ -105,6 +106,13 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 	isLocal := !needsCoordinator && call.ReplicaNode == 0 &&
 		(call.Operation != OperationScan || segment.Span.Equal(call.Span))
 	return node, isLocal && !isBypassed
+}
+
+// selectForwarder returns a rotation that spreads the keys of one shard evenly over its followers.
+func selectForwarder(route *pb.Route, key []byte) uint32 {
+	replicas := route.Shard.Replicas
+	leaderIndex := slices.Index(replicas, route.Shard.FindReplica(identity.NodeID(route.LeaderNodeId)))
+	return uint32(leaderIndex+1) + crc32.ChecksumIEEE(key)%uint32(max(len(replicas)-1, 1))
 }
 
 // ReadResponse returns the failure of the attempt that got response, or nil if it succeeded.

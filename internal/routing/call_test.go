@@ -33,3 +33,11 @@ func TestCallIsForwardedWhileOnlyALearnerIsUp(t *testing.T) {
 		require.False(t, isDirect)
 	}
 }
+
+func TestKeysOfOneShardSpreadOverItsForwarders(t *testing.T) {
+	route, counts := newRoute(2, 1, "", "", 3, 1), map[identity.NodeID]int{}
+	for index := range 256 {
+		counts[route.Shard.Replicas[int(selectForwarder(route, []byte{byte(index)}))%len(route.Shard.Replicas)].GetNode()]++
+	}
+	require.Equal(t, map[identity.NodeID]int{1: 64, 2: 64, 4: 64, 5: 64}, counts)
+}
