@@ -51,6 +51,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [One election schedule](elections.md)
 - [The wait after a leader fails](failover-time.md)
 - [Why a killed node is silent for 60 ms](crash-detection.md)
+- [Nodes that return](returning-nodes.md)
 - [One failure detector per pair of nodes](failure-detector.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Leadership by capacity and latency](leader-share.md)
@@ -139,6 +140,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Export, count and verify at any size](bulk-reads.md)
 - [Splits and leadership transfers](leader-balancing.md)
 - [Why 900 machines never settled](fleet-convergence.md)
+- [1,000 nodes and 100,000 shards](thousand-nodes.md)
 
 ## Tests and reviews
 
