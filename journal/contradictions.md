@@ -27,6 +27,6 @@ slip, or if a bug's entry shows that it cannot be kept. The states are model-lab
 | Repeating a hold's creation | It changes nothing; it renews the hold | Neither page changed: the first describes a legal hold, the second an export's. The comment in `purges.proto` does not say so. |
 | Duration of an export's hold | Up to 7 days; 6.5 hours for a reader | Slip corrected: the flag's description names the reader's limit. |
 | Rerun of an import | It is safe; it restores rows that a point delete removed | [Deletes within the history](bugs/import-restores-point-deleted.md) are fixed. **Open:** [those that left no trace](bugs/import-restores-deleted-rows.md). |
-| Partitions | They only cost time; calls stall while some links stay cut | Resolved for [one link](bugs/known-cut-link.md) and [healed links](bugs/stale-relay-bypass.md), and the simulation excuses no stall. **Open:** [all links to another shard](bugs/known-partial-partition.md). |
+| Partitions | They only cost time; calls stall while some links stay cut | Resolved for [one link](bugs/known-cut-link.md) and [healed links](bugs/stale-relay-bypass.md), and the simulation excuses no stall. Resolved for [all links to another shard](bugs/known-partial-partition.md) too. |
 | `GetTimestamp` and a failed leader | It does not wait; it may wait for an election | Slip corrected: it works without that leader, within its limit. |
 | `--memory` | Tombstones and results count against it; nothing is refused above it | **Open:** [stored results](bugs/known-tombstone-memory.md), [large batches](bugs/known-batch-memory.md), [forwarded reads](bugs/forwarded-read-memory.md). |

@@ -25,7 +25,7 @@ polled while it waits, and given up after 300 ms of silence.
 ## Not covered
 
 Raft messages are not relayed; [the leadership moves](bugs/known-cut-link.md) instead. A leader that [reaches no replica](bugs/known-partial-partition.md)
-of another shard has no relay. A purge's size
+of another shard relays through any peer. A purge's size
 check asks the leader first, which costs 1 s if liveness does not report the cut.
 
 ## Raised timeouts hid a cut link

@@ -38,6 +38,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	route := store.GetRoute(handler.shardID)
 	handler.mergeGeneration = route.GetShard().GetMergeGeneration()
 	switch {
+	case route == nil && handler.relayRequest(identity.NodeID(request.Relay.GetLeaderNodeId())):
 	case route == nil:
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
 	case request.Request != nil:
@@ -167,7 +168,7 @@ func (handler *shardHandler) finishCovered(descriptor *pb.ShardDescriptor, respo
 func (handler *shardHandler) finish(response *coordinatorpb.ShardResponse) {
 	request := handler.request
 	route := handler.coordinator.options.Store.GetRoute(handler.shardID)
-	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER && handler.relayRequest(route) {
+	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER && handler.relayRequest(identity.NodeID(route.GetLeaderNodeId())) {
 		return
 	}
 	isSameDescriptor := route.GetShard().GetId() == request.ShardId && route.GetShard().GetGeneration() == request.Generation

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -12,6 +13,7 @@ import (
 
 // A leader that reaches its followers stays the leader, even if this node cannot reach it. Calls to
 // it then go through one of those followers, the relay, which makes one attempt and no further hop.
+// If this node reaches no voter of the shard, the relay is any of its peers.
 
 // GetRouter returns the router that all of the node's calls to shard leaders share.
 func (coordinator *Coordinator) GetRouter() *routing.Router { return coordinator.router }
@@ -37,6 +39,14 @@ func (call *shardCall) selectNode(route *pb.Route) (node, relayedLeader identity
 	node, relayedLeader = coordinator.router.SelectPath(&call.retry, route, coordinator.options.NodeID) // The backoff depends on route.
 	if call.replicaNode != 0 {
 		return call.replicaNode, 0
+	}
+	if route.GetLeaderNodeId() != 0 && coordinator.router.IsCutOffFrom(route) {
+		peers := slices.DeleteFunc(coordinator.options.Liveness.ListPeers(), func(peer identity.NodeID) bool {
+			return route.Shard.FindReplica(peer) != nil || !coordinator.router.IsReachable(peer)
+		})
+		if len(peers) > 0 {
+			return peers[coordinator.options.Random.IntN(len(peers))], identity.NodeID(route.LeaderNodeId)
+		}
 	}
 	return node, relayedLeader
 }
@@ -70,10 +80,9 @@ func (coordinator *Coordinator) relayVoterRequests(message *coordinatorpb.VoterR
 	})
 }
 
-// relayRequest passes a request that the local follower has refused on to the leader of route, if
-// its sender cannot reach that leader. It reports whether it did.
-func (handler *shardHandler) relayRequest(route *pb.Route) bool {
-	coordinator, relay, leader := handler.coordinator, handler.request.Relay, identity.NodeID(route.GetLeaderNodeId())
+// relayRequest passes a request that this node has refused on to leader, if its sender cannot reach leader. It reports whether it did.
+func (handler *shardHandler) relayRequest(leader identity.NodeID) bool {
+	coordinator, relay := handler.coordinator, handler.request.Relay
 	if relay == nil || identity.NodeID(relay.LeaderNodeId) != leader || leader == coordinator.options.NodeID ||
 		!coordinator.router.MayBeReachable(leader) {
 		return false

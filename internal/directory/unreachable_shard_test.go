@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/placement"
 )
 
@@ -35,10 +33,19 @@ func TestCrossShardWriteCompletesWithoutALinkFromItsHomeToAnyReplicaOfAParticipa
 		cluster.cutLink(home, other)
 	}
 	cluster.world.RunFor(10 * time.Second)
-	assert.True(knownbug.ExpectFailure(t, "known-partial-partition"), tryWrite())
+	require.True(t, tryWrite())
 	cluster.world.Heal()
 	cluster.world.RunFor(10 * time.Second)
 	require.True(t, tryWrite())
+	countRelays := func() (count uint64) {
+		for _, target := range cluster.nodes {
+			count += target.Coordinator.GetStats().RelayCount
+		}
+		return count
+	}
+	expectedCount := countRelays()
+	require.True(t, tryWrite())
+	require.Equal(t, expectedCount, countRelays(), "calls are direct again")
 }
 
 // moveShard moves the replicas of the shard at index in listDescriptors to group.

@@ -35,6 +35,8 @@ type Router struct {
 	Prober
 	options RouterOptions
 	nodes   map[identity.NodeID]nodeRequests
+	// hasFailed holds the nodes whose last request ended without a response.
+	hasFailed map[identity.NodeID]bool
 	// attempts are in the order of their start. A sweep is scheduled while there are any.
 	attempts []*Attempt
 }
@@ -68,7 +70,7 @@ func (attempt *Attempt) Finish() bool {
 
 // NewRouter returns a router without attempts.
 func NewRouter(options RouterOptions) *Router {
-	return &Router{options: options, nodes: map[identity.NodeID]nodeRequests{}}
+	return &Router{options: options, nodes: map[identity.NodeID]nodeRequests{}, hasFailed: map[identity.NodeID]bool{}}
 }
 
 // GetSilence implements Connections.
@@ -89,6 +91,13 @@ func (router *Router) MayBeReachable(node identity.NodeID) bool {
 	return router.IsReachable(node) || router.options.IsUp(node) && router.isBypassOld(node, router.options.Loop.GetMonotonicTime())
 }
 
+// IsCutOffFrom reports whether the last request to each voter of route has had no response.
+func (router *Router) IsCutOffFrom(route *pb.Route) bool {
+	return route != nil && len(router.hasFailed) > 0 && !slices.ContainsFunc(route.Shard.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+		return replica.IsVoter() && !router.hasFailed[replica.GetNode()]
+	})
+}
+
 // GetRequestCount returns the number of unanswered requests to node.
 func (router *Router) GetRequestCount(node identity.NodeID) int { return router.nodes[node].count }
 
@@ -106,6 +115,9 @@ func (router *Router) EndRequest(node identity.NodeID, isAnswered bool) {
 	requests := router.nodes[node]
 	if requests.count--; isAnswered {
 		requests.responseTime = router.options.Loop.GetMonotonicTime()
+		delete(router.hasFailed, node)
+	} else {
+		router.hasFailed[node] = true
 	}
 	if router.nodes[node] = requests; requests.count == 0 {
 		delete(router.nodes, node)
@@ -116,8 +128,9 @@ func (router *Router) EndRequest(node identity.NodeID, isAnswered bool) {
 // so that the bypass ends with its cause.
 func (router *Router) Watch(attempt *Attempt) {
 	attempt.startTime = router.options.Loop.GetMonotonicTime()
-	if leader := identity.NodeID(attempt.Route.GetLeaderNodeId()); leader != attempt.Node && !router.IsReachable(leader) {
-		attempt.isBypass = true
+	leader := identity.NodeID(attempt.Route.GetLeaderNodeId())
+	attempt.isBypass = leader != attempt.Node && !router.IsReachable(leader)
+	if attempt.isBypass || router.IsCutOffFrom(attempt.Route) {
 		router.reportStall(leader, attempt.FindSegment(), attempt.startTime)
 	}
 	if router.attempts = append(router.attempts, attempt); len(router.attempts) == 1 {

@@ -53,7 +53,7 @@
 | [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](kept-log-rewrite-memory.md) | partly fixed |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](known-foreign-file.md) | partly fixed |
-| [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | partly fixed |
+| [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | fixed |
 | [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | partly fixed |
 | [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |

@@ -1,6 +1,6 @@
 # Cross-shard calls stall while some links of a node stay cut
 
-State: partly fixed
+State: fixed
 
 **Found by:** the project's own review; the simulation excused such stalls, and a model tester of the clients' record showed them on real
 processes.
@@ -12,8 +12,7 @@ processes.
 **Fix:** Those two. No stall showed in 9,000 seeds of the profile `minority`, or in 63 rounds of cuts on real processes. The simulation fails every
 seed that makes no progress.
 
-**What is left:** A relay is a replica of the target shard. If a home shard's leader reaches none of a participant's five replicas, and all of its
-own, their cross-shard writes are not committed. A second relay, through any live peer, would cover that; it was not attempted.
+A node whose last request to each of a shard's voters got no response now relays through any live peer. The writes of the first seconds still abort, and are retried.
 
 **Test:** `TestSeeds` with `-profile minority` in `internal/simulation`.
-`TestCrossShardWriteCompletesWithoutALinkFromItsHomeToAnyReplicaOfAParticipant` in `internal/directory` is expected to fail.
+`TestCrossShardWriteCompletesWithoutALinkFromItsHomeToAnyReplicaOfAParticipant` in `internal/directory`.
