@@ -9,7 +9,9 @@ import (
 func init() {
 	const limit = "; from 10 s on it serves under 1% of the calls"
 	registerScenario(Scenario{Name: "half-cpu", Summary: "One node is stopped for half of the time" + limit, Run: func(harness *Harness) {
-		runMildFault(harness, func(node *local.Node) func() { return harness.throttleNode(node, 14*time.Millisecond, 14*time.Millisecond) })
+		runMildFault(harness, func(node *local.Node) func() {
+			return harness.throttleNode(node, 14*time.Millisecond, 14*time.Millisecond)
+		})
 	}})
 	registerScenario(Scenario{Name: "mild-loss", Summary: "One node loses 3% of its packets" + limit, Run: func(harness *Harness) {
 		runMildFault(harness, func(node *local.Node) func() {
