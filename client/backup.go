@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -69,7 +70,7 @@ func (client *Client) VerifyBackups(ctx context.Context, url, pageToken string) 
 
 // RestoreCluster starts or continues a restore into a new cluster. GetBackupStatus shows its progress.
 func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClusterRequest) (*pb.Restore, error) {
-	return callBackups(ctx, client, pb.BackupsClient.RestoreCluster, request)
+	return callBackups(ctx, client, pb.BackupsClient.RestoreCluster, cmp.Or(request, new(pb.RestoreClusterRequest)))
 }
 
 // RestoreSpan loads the first rows of a span from the attached repository. Call it again with the Restore.Source and

@@ -36,6 +36,7 @@ const (
 // The fields of a message that only gated fields refer to need no entry.
 var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
+	"tidemark.recovery.v1.Plan.detaches_backup":    Backups,
 	"tidemark.shard.v1.Command.restore":            Backups,
 	"tidemark.shard.v1.Metadata.restore":           Backups,
 	"tidemark.shard.v1.Metadata.merge":             ShardMerges,
