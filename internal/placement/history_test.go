@@ -78,6 +78,6 @@ func TestUnmeasuredShardsAreNotEmpty(t *testing.T) {
 	for _, move := range plan.Moves {
 		added := move.Target[slices.IndexFunc(move.Target, func(node identity.NodeID) bool { return move.Descriptor.FindReplica(node) == nil })]
 		receivedCounts[added]++
-		require.LessOrEqual(t, receivedCounts[added], 2)
+		require.LessOrEqual(t, receivedCounts[added], repairBudget/maxMoveCost)
 	}
 }

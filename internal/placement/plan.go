@@ -5,9 +5,10 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// A node sends or receives 32 empty shards at a time, or 2 of 15 MiB and more.
+// A node sends or receives 32 empty shards at a time, or 2 of 15 MiB and more. For a repair, it takes 4 times as many.
 const (
 	moveBudget       = 32
+	repairBudget     = 4 * moveBudget
 	maxMoveCost      = 16
 	bytesPerMoveCost = 1 << 20
 )
@@ -178,6 +179,9 @@ func (planner *planner) getMoveCost(shard *plannedShard) int {
 // canStartMove reports whether the leader, which sends the snapshots, and the new nodes have budget.
 func (planner *planner) canStartMove(shard *plannedShard, target Copyset) bool {
 	limit := moveBudget - planner.getMoveCost(shard)
+	if !planner.isLive(shard.voters) {
+		limit += repairBudget - moveBudget
+	}
 	for _, member := range target {
 		if !shard.voters.Contains(member) && planner.moveCosts[member] > limit {
 			return false

@@ -83,7 +83,7 @@ func TestRepairWaitsForDelayAndReplacesOnlyLostReplicas(t *testing.T) {
 		require.Equal(t, identity.NodeID(7), step.Replaces.GetNode())
 		require.Equal(t, 1, move.Target.countMissing(GetVoters(move.Descriptor)))
 		receivedCounts[step.Add]++
-		require.LessOrEqual(t, receivedCounts[step.Add], 2)
+		require.LessOrEqual(t, receivedCounts[step.Add], repairBudget/maxMoveCost)
 	}
 	require.NotEmpty(t, plan.Moves)
 	cluster.settle()
