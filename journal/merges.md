@@ -56,8 +56,7 @@ Loop utilization would not serve, because pacing makes it nearly independent of 
 ## Purged boundaries
 
 A shard marks its start key when a cross-shard purge covers it, or a split falls inside a tombstone. Removing the key at once would copy the purged history,
-and the target would split inside it again. So the removal waits for the GC threshold. `erased` does not wait for the key: its old directory row needs a
-second history, so every such purge would be late whenever the history is over about a fifth of the deadline.
+and the target would split inside it again. So the removal waits for the GC threshold. `erased` [waits for it](purged-bounds.md).
 
 ## Measurements
 

@@ -106,6 +106,7 @@ type Directory struct {
 	cacheFile   *cacheFile
 	versionFile *versionFile
 	reporter    *reporter
+	bounds      *boundEraser
 	meter       *balancer.Meter
 	balancer    *balancer.Balancer
 	// service is nil unless this node leads the directory shard.
@@ -128,6 +129,7 @@ func Open(options Options) (*Directory, error) {
 		meter:         balancer.NewMeter(options.Loop),
 	}
 	directory.cacheFile = &cacheFile{directory: directory}
+	directory.bounds = &boundEraser{Directory: directory}
 	directory.reporter = newReporter(directory)
 	directory.Merges = directory.newMergeService()
 	directory.balancer = balancer.New(balancer.Options{

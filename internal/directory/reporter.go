@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/snapshot"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 const (
@@ -67,6 +68,7 @@ func (reporter *reporter) runTick() {
 		return
 	}
 	reporter.skippedTickCount = 0
+	reporter.bounds.updateLimits()
 
 	for _, id := range reporter.options.Store.Repair.ListCorruptShards() { // They may know no peer that could remove them.
 		reporter.options.Store.RemoveIfReplaced(id)
@@ -122,6 +124,7 @@ func (directory *Directory) Sync(done func(*pb.Error)) {
 
 func (directory *Directory) observeLocalRoute(route *pb.Route) {
 	directory.publishRoute(route)
+	directory.bounds.isOutdated = directory.bounds.isOutdated || route.Shard.GetMergeGeneration() != 0
 	directory.balancer.ObserveLeadership(route.Shard.GetShardID(), identity.NodeID(route.LeaderNodeId) == directory.options.NodeID)
 	if identity.NodeID(route.LeaderNodeId) == directory.options.NodeID && !placement.IsChanging(route.Shard) {
 		directory.reporter.requestReport()
@@ -188,6 +191,7 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 	}
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
+	report.BoundsErasedThrough, report.RequestedBoundErasure = reporter.bounds.erasedThrough, reporter.bounds.requestedTimestamp
 	report.RecordSequence = reporter.sequence
 	return report
 }
@@ -291,8 +295,9 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.publishShard(identity.ShardID(hint.ShardId))
 	}
 	lowest, current := reporter.options.Store.Watermarks.TakeWatermarks()
-	reporter.erasure.Observe(lowest)
-	reporter.erasure.LearnRound(feed.ServiceId, feed.ErasureEpoch, current)
+	boundLimits := reporter.bounds.refreshLimits()
+	reporter.erasure.Observe(watermark.ComputeMin(lowest, boundLimits))
+	reporter.erasure.LearnRound(feed.ServiceId, feed.ErasureEpoch, watermark.ComputeMin(current, boundLimits))
 	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}

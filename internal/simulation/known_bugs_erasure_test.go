@@ -64,7 +64,7 @@ func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
 		}))
 		scenario.putKey(5, 1) // The shard must split again before it merges.
 		scenario.requireErasure(scenario.purgeKeys(1, 2))
-		assert.Zero(knownbug.ExpectFailure(scenario.t, "split-key-outlives-erasure"), leader.countValue(prefix[len(prefix)-len(marker{}):]))
+		assert.Zero(scenario.t, leader.countValue(prefix[len(prefix)-len(marker{}):]))
 	})
 }
 

@@ -362,7 +362,26 @@ func TestPurgedBoundaryLeavesEveryFile(t *testing.T) {
 		shards := scenario.listDataShards()
 		require.Len(scenario.t, shards, 2)
 		assert.Equal(scenario.t, makeKey(4), shards[1].Start)
-		scenario.runFor(scenario.erasureDeadline)
 		assert.Zero(scenario.t, countKeys())
+	})
+}
+
+// The absent node's log and copy of the directory have the bound.
+func TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge(t *testing.T) {
+	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
+		key := append(makeKey(3), "/customer-name/"...)
+		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}))
+		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+			scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(key, done) })
+		}))
+		receipt := scenario.purgeKeys(3, 4)
+		scenario.runFor(scenario.historyDuration / 2)
+		scenario.purgeKeys(3, 4) // Its tombstones end and start at the bound.
+		require.True(scenario.t, scenario.waitUntil(func() bool { return len(scenario.listDataShards()) == 1 }, scenario.erasureDeadline))
+		scenario.machines[len(scenario.machines)-1].kill(scenario.erasureDeadline / 4)
+		scenario.requireErasure(receipt)
+		for _, holder := range scenario.machines {
+			assert.Zero(scenario.t, holder.countValue(key[len(key)-len(marker{}):]), "node %d", holder.id)
+		}
 	})
 }

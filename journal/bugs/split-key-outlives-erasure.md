@@ -11,9 +11,10 @@ rows' common key prefix. No value stayed.
 and routes kept that bound for ever, because shards never merged.
 
 **Fix:** No choice of the key helps: every key between two keys begins with their common prefix. A [merge](../merges.md#purged-boundaries) now removes the bound once
-the purge has left the history, and the files lose it within the next erasure deadline.
+the purge has left the history, and `erased` [waits until it has left every node](../purged-bounds.md).
 
-**What is left:** `erased` does not wait for that. A bound stays while its span has a row or a hold ends there, after point deletes unless the shards are small, and if the
-purge preceded cluster version 2. A node's `data-loss` file and the plan of a recovery may keep former bounds.
+**What is left:** A bound stays while its span has a row, or a hold or load job keeps its shards apart; after point deletes unless the shards are small; and if the
+purge preceded cluster version 2. A node's `data-loss` file and the plan of a recovery may keep former bounds. So may the stored watermarks of a shard that
+was behind the erasure schedule, for as long as receipts are kept.
 
-**Test:** `TestPurgedBoundaryLeavesEveryFile`, and `TestShardBoundKeepsNoKeyOfAnErasedRow` for what is left, in `internal/simulation`.
+**Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestShardBoundKeepsNoKeyOfAnErasedRow` and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.

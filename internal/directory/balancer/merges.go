@@ -63,15 +63,15 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 		usage.nextOfferTime = now + offerInterval
 		balancer.options.Merger.PlanBoundaryRemoval(id, func(splitKey []byte, isDue bool) {
 			usage.nextOfferTime = 0
-			// Only a measured shard splits, which bounds the rate at which continuous trims move a boundary.
-			switch _, isMeasured := balancer.meter.getPeakRate(id); {
+			// Continuous trims move a boundary at most once for each step of the GC threshold.
+			switch {
 			case !isDue:
 				offerIfSmall()
 			case splitKey == nil:
 				balancer.sendOffer(source, usage, mergepb.Reason_REASON_PURGED_BOUNDARY)
-			case isMeasured && source.Boundary.IsManual:
+			case source.Boundary.IsManual:
 				balancer.SplitShard(id, [][]byte{splitKey}, SplitByCommand, func([]identity.ShardID, *pb.Error) {})
-			case isMeasured:
+			default:
 				balancer.SplitShard(id, [][]byte{splitKey}, splitByPurge, func([]identity.ShardID, *pb.Error) {})
 			}
 		})

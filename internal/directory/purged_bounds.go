@@ -1,0 +1,211 @@
+package directory
+
+import (
+	"github.com/wilvane/tidemark/internal/directory/catalog"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store/scheduler"
+	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// boundEraser keeps the cluster's watermark below a purge until the shard bounds inside it have left every node. The replicas
+// of the shard that starts at such a bound limit their nodes' part of each round, and then those of the merged shard do, until:
+//
+//   - their own checkpoints lack the key, and
+//   - every node has reported that its log, its replica of the directory, its manifest and its cache file are newer than the merge.
+//
+// The limits are not in Report.Watermarks, so they are never taken for a regression. See journal/purged-bounds.md.
+type boundEraser struct {
+	*Directory
+	// limits is at most the watermarks of the files at the last updateLimits, so a purge that has marked a bound since is above it.
+	limits watermark.Map
+	// isOutdated is set if a replica may have merged since.
+	isOutdated bool
+	// requestedTimestamp and erasedThrough are the fields of Report.
+	requestedTimestamp, erasedThrough uint64
+	progress                          map[boundKey]*boundProgress
+	// A cleanup removes superseded data from the manifest, the tables and the cache file.
+	startedCleanupCount, finishedCleanupCount int
+	isCleaning                                bool
+}
+
+// boundKey identifies a RemovedBound of a shard, or one of ClusterRecord.BoundErasureTargets if shardID is zero.
+type boundKey struct {
+	shardID   identity.ShardID
+	timestamp uint64
+}
+
+type boundProgress struct {
+	// recordSequence is that of the first record of the shard without the bound that this process has seen, or zero.
+	recordSequence uint64
+	// cleanupNumber is that of the first cleanup to start after the key has left the live data, or zero.
+	cleanupNumber int
+}
+
+// boundPass is one run of updateLimits.
+type boundPass struct {
+	*boundEraser
+	builder          *watermark.Builder
+	previousProgress map[boundKey]*boundProgress
+	targets          scheduler.EarlyTargets
+	needsCleanup     bool
+	cluster          watermark.Map
+}
+
+// refreshLimits follows each feed, and returns the watermarks of the purged bounds.
+func (eraser *boundEraser) refreshLimits() watermark.Map {
+	if !version.RemovedBounds.IsEnabled(eraser.GetClusterVersion()) {
+		return watermark.MakeUnlimited()
+	}
+	if eraser.isOutdated || len(eraser.progress)+len(eraser.catalog.GetCluster().GetBoundErasureTargets()) > 0 {
+		eraser.updateLimits()
+	}
+	return eraser.limits
+}
+
+func (eraser *boundEraser) isErased(progress *boundProgress) bool {
+	return progress.cleanupNumber != 0 && progress.cleanupNumber <= eraser.finishedCleanupCount
+}
+
+// updateLimits examines the replicas, and starts the work that raises the limits.
+func (eraser *boundEraser) updateLimits() {
+	store := eraser.options.Store
+	pass := &boundPass{
+		boundEraser: eraser, builder: watermark.NewBuilder(store.Erasure.GetTarget(eraser.options.Clock.GetPhysicalTime())),
+		previousProgress: eraser.progress, targets: scheduler.EarlyTargets{Shards: map[identity.ShardID]hlc.Timestamp{}},
+		cluster: eraser.catalog.GetCluster().GetWatermarkMap(),
+	}
+	previousRequest, previousErasedThrough := eraser.requestedTimestamp, eraser.erasedThrough
+	eraser.progress, eraser.requestedTimestamp, eraser.isOutdated = map[boundKey]*boundProgress{}, 0, false
+	for _, local := range store.AppendReplicas(nil) {
+		pass.limitMarkedBound(local.GetState())
+		for _, bound := range local.GetState().RemovedBounds {
+			pass.eraseFromReplica(local, bound)
+		}
+	}
+	for _, target := range eraser.catalog.GetCluster().GetBoundErasureTargets() {
+		pass.eraseFromNode(hlc.Timestamp(target))
+	}
+	eraser.limits = watermark.ComputeMin(pass.builder.BuildMap(), store.Watermarks.GetWatermarks())
+	store.Erasure.SetEarlyTargets(pass.targets)
+	if eraser.requestedTimestamp > previousRequest || eraser.erasedThrough > previousErasedThrough {
+		eraser.reporter.requestReport()
+	}
+	if pass.needsCleanup && !eraser.isCleaning {
+		eraser.startCleanup()
+	}
+}
+
+// limitMarkedBound covers the time before the merge. No purge waits for a merge that a hold or a load job prevents.
+func (pass *boundPass) limitMarkedBound(state *shard.State) {
+	commit, span := hlc.Timestamp(state.Boundary.GetPurgeTimestamp()), state.Descriptor.GetKeySpan()
+	if commit == 0 || pass.options.Tuning.DisableMerges || state.Descriptor.GetShardID().IsSystem() ||
+		!version.RemovedBounds.IsEnabled(state.ClusterVersion) {
+		return
+	}
+	policy, previous := pass.options.Store.Erasure.GetPolicy(), pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
+	merged := keyspan.Span{Start: previous.Start, End: span.End} // The stored watermarks must not have the bound either.
+	if policy.ClipTo(previous).HasSameEffect(policy.ClipTo(span)) && !pass.builder.IsLagging(policy.GetHeldTimestamp(merged)) {
+		pass.builder.AddSpan(merged, commit-1)
+	}
+}
+
+// eraseFromReplica waits for a checkpoint without the key in its descriptor, in State.Merge, and in a clipped tombstone.
+func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.RemovedBound) {
+	id, state, timestamp := local.GetShardID(), local.GetState(), hlc.Timestamp(bound.Timestamp)
+	if pass.cluster.GetLowestIn(state.Descriptor.GetKeySpan()) >= timestamp {
+		return
+	}
+	progress := pass.keepProgress(boundKey{id, bound.Timestamp})
+	isMergeOpen := timestamp == hlc.MaxTimestamp
+	switch {
+	case isMergeOpen || progress.cleanupNumber != 0:
+	case local.GetCheckpointState().HighestTimestamp < timestamp:
+		local.RequestCheckpoint()
+	default:
+		if target := local.GetMachine().GetTree().GetTombstoneErasureTarget(timestamp); target == 0 {
+			progress.cleanupNumber = pass.startedCleanupCount + 1
+		} else if target <= state.GCThreshold {
+			pass.targets.Shards[id] = max(pass.targets.Shards[id], target)
+		}
+	}
+	pass.requestCleanup(progress)
+	if isMergeOpen || !pass.requestClusterErasure(state, bound, progress) || !pass.isErased(progress) {
+		pass.builder.AddSpan(state.Descriptor.GetKeySpan(), hlc.Timestamp(bound.PurgeTimestamp-1))
+	}
+}
+
+// requestClusterErasure asks every node to erase bound, once the directory has replaced the rows with it. It reports whether all have.
+func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.RemovedBound, progress *boundProgress) bool {
+	record := pass.catalog.Get(catalog.GetShardKey(state.Descriptor.GetShardID()))
+	if progress.recordSequence == 0 && record.GetShard().GetGeneration() >= state.Descriptor.MergeGeneration {
+		progress.recordSequence = record.GetSequence()
+	}
+	if progress.recordSequence == 0 {
+		return false
+	}
+	timestamp := max(bound.Timestamp, progress.recordSequence)
+	pass.requestedTimestamp = max(pass.requestedTimestamp, timestamp)
+	return pass.catalog.GetCluster().GetBoundsErasedThrough() >= timestamp
+}
+
+// eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for the history,
+// so the log may keep its entries as long.
+func (pass *boundPass) eraseFromNode(timestamp hlc.Timestamp) {
+	store, progress := pass.options.Store, pass.keepProgress(boundKey{timestamp: uint64(timestamp)})
+	if pass.isErased(progress) {
+		pass.erasedThrough = max(pass.erasedThrough, uint64(timestamp))
+	}
+	if progress.cleanupNumber == 0 && timestamp.Add(store.Erasure.GetHistory()) <= pass.options.Clock.GetPhysicalTime() {
+		pass.targets.Log = max(pass.targets.Log, timestamp+1)
+		hasKey := store.Scheduler.GetLogWatermark() <= timestamp
+		if local := store.FindReplica(identity.DirectoryShardID); local != nil && local.GetMachine().GetTree().GetErasedThrough() < timestamp {
+			if hasKey = true; timestamp <= local.GetState().GCThreshold {
+				pass.targets.Shards[identity.DirectoryShardID] = timestamp
+			}
+		}
+		if !hasKey {
+			progress.cleanupNumber = pass.startedCleanupCount + 1
+		}
+	}
+	pass.requestCleanup(progress)
+}
+
+func (pass *boundPass) keepProgress(key boundKey) *boundProgress {
+	progress := pass.previousProgress[key]
+	if progress == nil {
+		progress = &boundProgress{}
+	}
+	pass.progress[key] = progress
+	return progress
+}
+
+func (pass *boundPass) requestCleanup(progress *boundProgress) {
+	pass.needsCleanup = pass.needsCleanup || progress.cleanupNumber > pass.finishedCleanupCount
+}
+
+func (eraser *boundEraser) startCleanup() {
+	eraser.isCleaning = true
+	eraser.startedCleanupCount++
+	finishCleanup := func(err error) {
+		eraser.isCleaning = false
+		if err != nil {
+			eraser.options.Logger.Warn("cannot remove a purged shard bound from the files", "error", err)
+			return
+		}
+		eraser.finishedCleanupCount = eraser.startedCleanupCount
+		eraser.updateLimits()
+	}
+	eraser.options.Store.Scheduler.RemoveSupersededData(func(err error) {
+		if err != nil {
+			finishCleanup(err)
+		} else {
+			eraser.cacheFile.save(finishCleanup)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+# `erased` waits for purged shard bounds
+
+## Problem
+
+A split takes its key from a row. A [merge](merges.md#purged-boundaries) removed that key after the purge, but the receipt said `erased` up to one erasure
+deadline before the key had left the files. In the simulation, one node had it 28 to 41 times: in descriptors, clipped tombstones, log entries,
+superseded manifest records, old rows of the directory and the directory's cache file.
+
+## Options
+
+These were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| Merge at once, and wait for the ordinary watermark | It copies the purged history: an offboarded tenant's 100 shards become one. |
+| Merge after the history, and wait for the ordinary watermark | With the defaults that takes 4.5 + 19 hours and a rewrite, so the deadline is missed. The watermark also ignores entries and manifest records without values. |
+| Raise every shard's erasure target after a merge | A large cluster always has a recent merge, so all tables would be examined half again as often. |
+| Hold the watermark of all keys until every node is done | One late merge would delay every purge. |
+| **Hold only the merged shard's span, and erase early only the files that have bounds** | Chosen. |
+
+## The design
+
+1. A replica whose start key is marked keeps its node's part of each erasure round below the purge, for its span and the previous shard's.
+2. The merge turns the mark into a `RemovedBound`: the purge's timestamp and that of the merge, without a key. Children inherit it.
+3. Each replica of the merged shard erases early, until its checkpoint has no tombstone from before the merge. It then rewrites its manifest.
+4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the history, every node truncates its log and erases its
+   replica of the directory through that target, and rewrites its manifest and cache file. When all have, the replicas lift their limit.
+
+The progress of steps 3 and 4 is in memory, so a restart repeats the last rewrite.
+
+## Costs
+
+Such a purge takes two histories, two steps of the GC threshold and about 15 s: 9 hours with the defaults. It is late if the history exceeds about 40% of the deadline.
+It also waits for every node, even one without a replica of its span.
+
+## What testing found
+
+- Three of 600 seeds never reported an erasure: a hold or a load job covered only one of the two shards, so they could not merge. No purge waits for such a merge.
+- With a deadline of 20 s, the key was gone after 13 s and the receipt changed after 23 s. Each stage waited for the next report, and the first split for five samples of the load.
+  A stage now sends its report at once, and that split needs one sample.
