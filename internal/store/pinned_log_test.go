@@ -24,7 +24,7 @@ func TestSlowRebuildKeepsNoPurgedRowOfAnotherShard(t *testing.T) {
 	}
 	cluster.world.RunFor(30 * time.Second) // The log is then within its budget.
 	for _, node := range cluster.nodes {
-		node.store.sender.BytesPerSecond = 80 << 10 // The snapshot outlasts the erasure deadline.
+		node.store.sender.SetRateLimit(80 << 10) // The snapshot outlasts the erasure deadline.
 	}
 	cluster.put("logged", "acknowledged")
 	cluster.world.RunFor(time.Second)

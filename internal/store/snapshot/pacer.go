@@ -65,3 +65,8 @@ func (pacer *pacer) reserveSendTime(now time.Duration, byteCount int, nodes ...i
 	pacer.nextSendTime = sendTime + time.Duration(int64(byteCount)*int64(time.Second)/pacer.bytesPerSecond)
 	return sendTime
 }
+
+// SetRateLimit replaces SenderOptions.BytesPerSecond.
+func (sender *Sender) SetRateLimit(bytesPerSecond int64) {
+	sender.BytesPerSecond, sender.pacer.maxBytesPerSecond = bytesPerSecond, bytesPerSecond
+}
