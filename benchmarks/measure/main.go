@@ -23,19 +23,19 @@ const postgresServer = "postgres"
 
 type options struct {
 	point
-	pointName                   string
-	servers, shapeNames         []string
-	roundCount                  int
-	seed                        uint64
-	serverCores, generatorCores string
-	usesTLS, printsDetails      bool
-	generator                   string
-	postgresWorkerCount         uint8
-	clusterDirectory            string
-	tableRatio                  int64
-	fillFlags                   []string
-	extraServerFlags            []string
-	extraWorkloadFlags          []string
+	pointName                         string
+	servers, shapeNames               []string
+	roundCount                        int
+	seed                              uint64
+	serverCores, generatorCores       string
+	usesTLS, printsDetails, hasBackup bool
+	generator                         string
+	postgresWorkerCount               uint8
+	clusterDirectory                  string
+	tableRatio                        int64
+	fillFlags                         []string
+	extraServerFlags                  []string
+	extraWorkloadFlags                []string
 
 	endpoints                      string
 	generatorCount, generatorIndex int
@@ -77,6 +77,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.Int64Var(&parsed.tableRatio, "table-ratio", 5, "for aged: the least ratio of a node's tables to its memory and page cache")
 	flags.StringArrayVar(&parsed.fillFlags, "fill-flag", nil, "for aged: a further flag of the 'workload run' that fills the tables; repeatable")
 	flags.Uint8Var(&parsed.postgresWorkerCount, "postgres-workers", 0, "PostgreSQL's concurrent statements of each type (default: 4)")
+	flags.BoolVar(&parsed.hasBackup, "backup", false, "back the cluster up continuously, to a temporary directory")
 	flags.BoolVar(&parsed.usesTLS, "tls", false, "use mutual TLS between all processes")
 	flags.StringVar(&parsed.clusterDirectory, "dir", "", "keep each server's stopped cluster under this directory, and reuse it")
 	flags.StringArrayVar(&parsed.extraServerFlags, "server-flag", nil, "a further flag of 'local start'; repeatable")
@@ -112,6 +113,8 @@ func (options *options) validateOptions() error {
 		return errors.New("--servers has postgres, which supports neither the point aged nor --tls, --nodes, --dir or --endpoints")
 	case options.printsDetails && (options.usesTLS || options.endpoints != ""):
 		return errors.New("--details supports neither --tls nor --endpoints")
+	case options.hasBackup && (options.endpoints+options.clusterDirectory != "" || slices.Contains(options.servers, postgresServer)):
+		return errors.New("--backup supports neither postgres nor --dir or --endpoints")
 	case options.generatorCount > 1 && options.endpoints == "":
 		return fmt.Errorf("--generator-count is %d, expected 1 without --endpoints", options.generatorCount)
 	case options.usesTLS && options.endpoints != "":

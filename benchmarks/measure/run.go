@@ -66,6 +66,17 @@ func (run *run) measureServer(ctx context.Context, temporaryDirectory string) (_
 			return nil, err
 		}
 	}
+	if run.hasBackup {
+		repositoryDirectory := filepath.Join(temporaryDirectory, "repository")
+		err = errors.Join(os.RemoveAll(repositoryDirectory), os.Mkdir(repositoryDirectory, 0o700))
+		if err == nil {
+			arguments := []string{run.executable, "backup", "schedule", "file://" + repositoryDirectory}
+			_, err = runCommand(ctx, "", append(arguments, run.connectionFlags...)...)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	if run.preload > 0 {
 		if _, err := run.writeRows(ctx, fmt.Sprint("--rate=", 100_000/run.generatorCount), "--duration="+run.preload.String()); err != nil {
 			return nil, err

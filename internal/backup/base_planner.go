@@ -142,6 +142,11 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 	err := writer.runBlocking(func() error {
 		damage, err := writer.ledger.AddChangeFiles(activeSince)
 		catalog := writer.ledger.State.Catalog
+		if err == nil && activeSince != 0 && policy.hasGap(catalog) { // A stream that catches up seems inactive.
+			var laterDamage error
+			laterDamage, err = writer.ledger.AddChangeFiles(0)
+			damage = cmp.Or(damage, laterDamage)
+		}
 		timestamp = max(timestamp, findNewestBase(catalog, policy.writerID))
 		if policy.every > 0 || isUnreadable || timestamp < policy.requested {
 			timestamp = latest

@@ -54,7 +54,22 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 func (policy *basePolicy) isScheduled(region *repository.Region, period repository.Period, heldFrom hlc.Timestamp) bool {
 	covered := hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)
 	return hlc.Timestamp(period.Base.GetEndTimestamp()).Add(policy.every) <= policy.now || uint64(heldFrom) < period.Base.StartTimestamp ||
-		uint64(covered) < region.GetChangeEnd() || covered < min(heldFrom, policy.now.Add(-policy.history))
+		policy.isFollowedByGap(region, period) || covered < min(heldFrom, policy.now.Add(-policy.history))
+}
+
+// isFollowedByGap reports whether the region has later change files that no upload is expected to connect to period.
+func (policy *basePolicy) isFollowedByGap(region *repository.Region, period repository.Period) bool {
+	return uint64(hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)) < region.GetChangeEnd()
+}
+
+// hasGap reports whether a gap follows the newest period of any region.
+func (policy *basePolicy) hasGap(catalog *backuppb.Catalog) bool {
+	for region := range repository.ListRegions(catalog, keyspan.Span{}) {
+		if period, isFound := region.FindPeriod(policy.writerID, uint64(hlc.MaxTimestamp)); isFound && policy.isFollowedByGap(region, period) {
+			return true
+		}
+	}
+	return false
 }
 
 func findNewestBase(catalog *backuppb.Catalog, writerID uint64) (timestamp uint64) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -114,19 +115,20 @@ func (service *Service) listLedShards() []*replica.Replica {
 	})
 }
 
-// advanceShards waits until each led shard has applied timestamp, or has failed to.
+// advanceShards waits until each led shard has applied timestamp, but only for a part of the interval.
 func (writer *changeWriter) advanceShards(task *task, timestamp hlc.Timestamp) {
 	leaders := writer.listLedShards()
 	if len(leaders) == 0 {
 		return
 	}
 	_ = task.awaitCall(func(done func(*pb.Error)) {
-		waitingCount := len(leaders)
+		waitingCount, finish := len(leaders), sync.OnceFunc(func() { done(nil) })
+		writer.Loop.Schedule(writer.getInterval()/8, finish)
 		for _, leader := range leaders {
 			leader.WaitUntilReadable(nil, timestamp, func(*pb.Error) {
 				waitingCount--
 				if waitingCount == 0 {
-					done(nil)
+					finish()
 				}
 			})
 		}

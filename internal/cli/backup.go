@@ -28,9 +28,9 @@ func newBackupCommand(app *app) *cobra.Command {
 	command := &cobra.Command{
 		Use: "backup", Short: "Back the cluster up, and restore it without its purged rows",
 		Long:    "Back the cluster up, and restore it without its purged rows.\n\n" + urlHelp,
-		Example: "  tidemark backup create s3://backups/chat\n  tidemark backup restore s3://backups/chat --take-over",
+		Example: "  tidemark backup schedule s3://backups/chat\n  tidemark backup restore s3://backups/chat --take-over",
 	}
-	command.AddCommand(newBackupRestoreCommand(app),
+	command.AddCommand(newBackupScheduleCommand(app), newBackupRestoreCommand(app),
 		newRepositoryCommand(app, "create URL", "Write a base of all keys, and keep the repository's ledger current", app.createBackup),
 		newRepositoryCommand(app, "list URL", "Show the times that a repository can restore", app.listBackups),
 		newRepositoryCommand(app, "verify URL", "Read and check every file of a repository", app.verifyBackups),

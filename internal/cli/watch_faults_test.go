@@ -28,7 +28,7 @@ func writeRandomBatches(ctx context.Context, cluster *client.Client, seed uint64
 			batch.Put(makeKey(index), fmt.Append(nil, seed, " ", sequence))
 		}
 		if draw := random.IntN(40); draw == 0 {
-			start := random.IntN(950)
+			start := 100 + random.IntN(700) // The other keys are never purged.
 			batch.DeleteRange(client.NewSpan(makeKey(start), makeKey(start+1+random.IntN(49))))
 		} else if draw < 5 {
 			batch.Delete(makeKey(indexes[3]))
@@ -83,9 +83,7 @@ func TestFeedCopyEqualsAScanThroughKillsSplitsAndMerges(t *testing.T) {
 	nodes := localtest.StartCluster(t, local.Options{NodeCount: 5})
 	runner := newCommandRunner(t, nodes)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	cluster, err := client.Dial(ctx, client.Options{Endpoints: nodes.GetEndpoints()})
-	require.NoError(t, err)
-	defer cluster.Close()
+	cluster := dialNodes(t, nodes)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -34,7 +35,7 @@ func TestBackupSeeds(t *testing.T) {
 				t.Parallel()
 				files := map[string][]byte{}
 				source := startFaultyCluster(t, 2*seed, files, 0)
-				files = source.runBackups(files)
+				files = source.runBackups(files, seed%2 == 0)
 				target := startFaultyCluster(t, 2*seed+1, files, source.getTime()*drawElement[time.Duration](source.random, 1, 10))
 				target.runRestore(files)
 				mutex.Lock()
@@ -44,7 +45,9 @@ func TestBackupSeeds(t *testing.T) {
 			})
 		}
 	})
-	for _, name := range []string{"checked: values left out of a restore", "checked: restored held rows", "checked: purges in the ledger"} {
+	for _, name := range []string{
+		"checked: values left out of a restore", "checked: restored held rows", "checked: purges in the ledger", "checked: times in change files",
+	} {
 		t.Logf("%s: %d", name, total[name])
 		require.True(t, total[name] > 0 || *backupSeedCount < defaultBackupSeedCount || t.Failed(), "no seed reached %q", name)
 	}
@@ -73,11 +76,14 @@ func (scenario *scenario) runFaultsAndHeal() {
 		scenario.allowRecovery()
 	}
 	scenario.requireProgress(scenario.findProblem)
+	if scenario.successor.plan != nil { // A recovery can lose the cluster version.
+		scenario.checkUpgrade()
+	}
 	require.NoError(scenario.t, scenario.failure)
 }
 
 // runBackups returns the repository as it was at a random time with a complete backup.
-func (scenario *scenario) runBackups(files map[string][]byte) map[string][]byte {
+func (scenario *scenario) runBackups(files map[string][]byte, hasSchedule bool) map[string][]byte {
 	t := scenario.t
 	var copies []map[string][]byte
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
@@ -88,11 +94,18 @@ func (scenario *scenario) runBackups(files map[string][]byte) map[string][]byte 
 	scenario.scheduleNamedPurges()
 	scenario.createHold("first", scenario.drawSpan().GetKeySpan(), drawElement(scenario.random, 0, time.Second), func(*pb.Error) {})
 	scenario.observed.holds = nil // Wrong clocks may end it early.
+	request := requestBackup
+	if hasSchedule {
+		request = func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) }
+	}
 	scenario.scheduleRepeated(scenario.loadDuration/4, func() {
-		scenario.runOnAnyNode(func(gateway *node.Node) { requestBackup(gateway, func(*pb.BackupStatus, *pb.Error) {}) })
+		scenario.runOnAnyNode(func(gateway *node.Node) { request(gateway, func(*pb.BackupStatus, *pb.Error) {}) })
 	})
 	scenario.scheduleRepeated(scenario.loadDuration/16, func() { copies = append(copies, maps.Clone(files)) })
 	scenario.runFaultsAndHeal()
+	if hasSchedule {
+		requireCall(scenario, request)
+	}
 	scenario.createBackup()
 	// The second round's purges follow a backup.
 	scenario.faultsEnd, scenario.faults = scenario.getTime()+scenario.loadDuration, slices.DeleteFunc(scenario.faults, Fault.damagesDisk)
@@ -148,6 +161,9 @@ func (scenario *scenario) recordBackupReads(model *backupModel) {
 		for _, span := range spans {
 			first := model.getHistoryStart(span, period.StartTimestamp)
 			for _, timestamp := range append([]uint64{period.StartTimestamp, period.EndTimestamp}, scenario.history.timestamps...) {
+				if period.StartTimestamp < timestamp && timestamp <= period.EndTimestamp {
+					scenario.counts["checked: times in change files"]++
+				}
 				if first <= timestamp && timestamp <= period.EndTimestamp {
 					recordRead(span, max(timestamp, period.StartTimestamp), timestamp)
 				}
@@ -167,7 +183,8 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 	scenario.runFor(drawElement(scenario.random, 0, 5*time.Second)) // The GC thresholds and the watermarks pass the holds.
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration/4
 	scenario.scheduleMerges() // One may be in progress when the shards close.
-	scenario.runFor(scenario.loadDuration / 8)
+	scenario.runFor(scenario.loadDuration / 4)
+	scenario.endFaults()
 	require.Nil(t, scenario.tryRestore(request))
 	scenario.faultsEnd, scenario.readBurstInterval = scenario.getTime()+scenario.loadDuration, forever
 	scenario.runFaultsAndHeal()
@@ -175,7 +192,12 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 	if request.TakeOver {
 		base, latest := scenario.createBackup(), uint64(hlc.MaxTimestamp)
 		require.Greater(t, base, uint64(model.GetHighestTimestamp()))
-		require.Equal(t, model.listRows(keyspan.Span{}, restored, latest), scenario.readRepository(files).listRows(keyspan.Span{}, base, latest))
+		written := scenario.readRepository(files)
+		for region := range repository.ListRegions(written.State.Catalog, keyspan.Span{}) { // With a schedule, each has its own time.
+			period, _ := region.FindPeriod(written.State.Summary.WriterClusterId, latest)
+			require.GreaterOrEqual(t, period.Base.GetEndTimestamp(), base)
+			require.Equal(t, model.listRows(region.Span, restored, latest), written.listRows(region.Span, period.EndTimestamp, latest))
+		}
 	}
 }
 
