@@ -122,12 +122,21 @@ func (leadership *leadership) isOutOfSpace(candidate *follower) bool {
 // getSpaceFlags returns the flags of an append to receiver.
 func (leadership *leadership) getSpaceFlags(receiver *follower) messageFlags {
 	if receiver.diskFlags != 0 && leadership.hasQuorumOf(func(other *follower) bool {
-		return other.diskFlags&(flagNoPointDeletes|flagNoWrites) == 0 && leadership.replica.isLive(other.ID) &&
-			other.isVerified && leadership.isKeepingUp(other)
+		return other.diskFlags&(flagNoPointDeletes|flagNoWrites) == 0 && leadership.hasCurrentCopy(other)
 	}) {
 		return flagQuorumHasSpace
 	}
 	return 0
+}
+
+func (leadership *leadership) hasCurrentCopy(candidate *follower) bool {
+	return leadership.replica.isLive(candidate.ID) && candidate.isVerified && leadership.isKeepingUp(candidate)
+}
+
+// HasCurrentQuorumWithout reports whether the replica leads a quorum that is live, verified and up to date, and does not include id.
+func (replica *Replica) HasCurrentQuorumWithout(id identity.ReplicaID) bool {
+	leadership := replica.leadership
+	return leadership != nil && leadership.hasQuorumOf(func(other *follower) bool { return other.ID != id && leadership.hasCurrentCopy(other) })
 }
 
 // transferToNodeWithSpace hands the leadership to a follower that does not lag, once a quorum has newly reported that it

@@ -107,14 +107,7 @@ func TestPurgeFreesASmallerDiskThatFilledFirst(t *testing.T) {
 
 func TestShardSurvivesAPowerLossAfterAFollowerHasDiscardedItsOutdatedTables(t *testing.T) {
 	cluster := startTestCluster(t, 5)
-	cluster.fillShard()
-	cluster.requestCheckpoints()
-	cluster.world.RunFor(time.Minute)
-	behind := cluster.listFollowers()[0]
-	behind.kill()
-	cluster.fillShard()
-	cluster.world.RunFor(time.Minute) // Only the newer version of each row remains.
-	cluster.fillDisk(behind, 3<<20)
+	behind := cluster.stopOutdatedFollower()
 	filler, err := behind.fileSystem.Open("/data/filler")
 	require.NoError(t, err)
 	require.NoError(t, filler.Sync())

@@ -16,6 +16,7 @@ const freedSpaceTimeout = time.Minute
 var errOutdatedTables = errors.New("the outdated tables were discarded, because the disk has no space for a snapshot beside them")
 
 // discardOutdatedTables makes room for a snapshot like incoming, which has found the disk full, if that will then fit.
+// The replica must then rejoin, which needs a quorum of the others, so a leader without one sends no EstimatedBytes.
 // A replica without tables cannot take part in a recovery election, so half of the space for compactions is left as a margin.
 func (store snapshotInstaller) discardOutdatedTables(incoming *snapshot.Incoming) {
 	local := store.shardsByID[incoming.Spec.ShardID]

@@ -23,6 +23,8 @@ and programs can take the freed space.
 **Second fix:** A snapshot now carries an estimate of its size. If it finds the disk full, but would fit without the follower's unshared tables, the follower discards those.
 The margin is half of the [space for compactions](../disk-allocator.md). Snapshots of other data shards wait meanwhile, for up to a minute between two transfers.
 The first version also removed the log, as for corruption, and the simulation found a lost vote in 2 of 3,000 seeds. A log that ends before the snapshot now stays.
+It also discarded the tables of a follower that the quorum needed. That replica could not rejoin, so with two of five nodes lost, the shard stayed unavailable even after space was freed.
+A leader now sends the estimate with each chunk, and only while it has an up-to-date quorum without the follower (`TestFollowerThatTheQuorumNeedsKeepsItsOutdatedTables`).
 
 **What is left:** Nothing was tried for a follower that is slower than the load. Another program, or growth of the shard, can still take the freed space; the replica then waits like a corrupt one.
 

@@ -69,7 +69,7 @@ type Incoming struct {
 	// IsFromLeader is cleared by the Installer if a kept log shows that SenderTerm has ended.
 	IsFromLeader bool
 	SenderTerm   uint64
-	// EstimatedBytes is zero if the sender gave no size.
+	// EstimatedBytes is that of the last chunk. It is zero while the shard's quorum may need this replica.
 	EstimatedBytes int64
 
 	transferID, nextSequence uint64
@@ -118,7 +118,7 @@ func (receiver *Receiver) handleChunk(from identity.NodeID, chunk *storepb.Snaps
 	} else {
 		incoming.timeout.Cancel()
 	}
-	incoming.timeout = nil
+	incoming.timeout, incoming.EstimatedBytes = nil, chunk.EstimatedBytes
 	incoming.nextSequence++
 	env.RunTask(receiver.Executor, receiver.Loop, env.TaskFlush, func() error {
 		incoming.metadata = append(incoming.metadata, chunk.Metadata...)
@@ -190,7 +190,6 @@ func (receiver *Receiver) beginSnapshot(from identity.NodeID, chunk *storepb.Sna
 		unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
 		Spec:                lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.GetStoredSpan()},
 		SenderTerm:          chunk.SenderTerm,
-		EstimatedBytes:      chunk.EstimatedBytes,
 	}
 	if reply := receiver.Installer.CheckSnapshot(incoming); reply != nil {
 		return nil, reply

@@ -159,7 +159,7 @@ func (sender *Sender) StartTransfers() {
 			transfer.isStarted, transfer.appliedIndex, transfer.reader = true, leader.GetCheckpointState().AppliedIndex, openSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: sender.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
-				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term, EstimatedBytes: estimateSnapshotBytes(leader),
+				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
 			}
 			sender.readSnapshotChunk(transfer)
 		}
@@ -245,6 +245,10 @@ func (sender *Sender) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *store
 		return
 	}
 	node := transfer.follower.GetNode()
+	chunk.EstimatedBytes = 0
+	if !transfer.leader.IsClosed() && transfer.leader.HasCurrentQuorumWithout(transfer.follower) {
+		chunk.EstimatedBytes = estimateSnapshotBytes(transfer.leader)
+	}
 	snapshotMethod.Call(sender.Endpoint, node, chunk, ChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
 		elapsed, isDelivered := sender.Loop.GetMonotonicTime()-sendTime, !errors.Is(err, rpc.ErrNotDelivered)
 		if isDelivered {

@@ -47,7 +47,7 @@ type SnapshotChunk struct {
 	IsFromLeader bool `protobuf:"varint,11,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
 	// In the first chunk: the sender's term. Zero means unknown.
 	SenderTerm uint64 `protobuf:"varint,12,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
-	// In the first chunk: the estimated size of the live rows in the sender's tables and write buffers. Zero means unknown.
+	// The estimated size of the sender's live rows. It is zero unless the sender leads an up-to-date quorum without the receiver.
 	EstimatedBytes int64 `protobuf:"varint,20,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
