@@ -135,8 +135,9 @@ func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.P
 		feed.endWithFailure(response.Error)
 	case byteCount > 0 && feed.service.stats.BufferedBytes > options.MaxBufferedBytes: // The changes are read again.
 		release := feed.holdCursors(request.Cursors...)
-		options.Loop.Schedule(roundInterval, func() {
+		options.Loop.Schedule(roundInterval/2, func() {
 			release()
+			feed.isBehind = true
 			feed.addIdleCursors(request.Cursors...)
 		})
 	default:

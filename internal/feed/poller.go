@@ -16,7 +16,7 @@ import (
 
 const (
 	// roundInterval is how often a node reads changes for the polls that wait on it.
-	roundInterval = 40 * time.Millisecond
+	roundInterval = 60 * time.Millisecond
 	// maxPollWait is when a poll is answered even without progress.
 	maxPollWait = time.Second
 	// At each multiple of idleEntryInterval, a watched shard logs an empty entry if its last one is older than maxIdleAge.
@@ -71,14 +71,17 @@ func newPoller(options *Options) *poller {
 	return &poller{options: options, advancedReplicas: map[*replica.Replica]bool{}}
 }
 
-func (poller *poller) handlePoll(_ identity.NodeID, request *feedpb.PollRequest, respond func(*feedpb.PollResponse)) {
+func (poller *poller) handlePoll(from identity.NodeID, request *feedpb.PollRequest, respond func(*feedpb.PollResponse)) {
 	added := &poll{
 		request: request, respond: respond, arrivalTime: poller.options.Loop.GetMonotonicTime(),
 		initialLowest: getLowestTimestamp(request.Cursors), cursors: make([]polledCursor, len(request.Cursors)),
 	}
 	for index, cursor := range request.Cursors {
 		polled := &added.cursors[index]
-		polled.Cursor = cursor.WithSpan(cursor.GetKeySpan()) // A local caller keeps its request, and repeats it after a timeout.
+		polled.Cursor = cursor
+		if from == poller.options.Endpoint.GetNodeID() { // The caller shares its request, and repeats it after a timeout.
+			polled.Cursor = cursor.WithSpan(cursor.GetKeySpan())
+		}
 		polled.replica = poller.options.Store.FindReplicaByKey(cursor.Start, false)
 		if polled.replica == nil {
 			polled.isRefused, added.isComplete = true, true

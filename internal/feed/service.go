@@ -24,7 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 )
 
-// stalledSendTime is how long a consumer may take for one response while the node lacks memory for its feeds.
+// stalledSendTime is how long a consumer may take for one response once the feeds use half of their memory.
 const stalledSendTime = time.Second
 
 var pollMethod = rpc.NewMethod[feedpb.PollRequest, feedpb.PollResponse](104)
@@ -96,15 +96,20 @@ func (service *Service) reservePage(desiredBytes int) (maxBytes int, release fun
 	return baseBytes + extraBytes, func() { service.reservedBytes -= extraBytes }
 }
 
-// evictStalledFeeds ends the feeds whose consumers take nothing, once half of the memory is used.
+// evictStalledFeeds ends the feeds whose consumers take nothing, once half of the memory is used. When all of it is,
+// the other feeds wait, so a consumer has only half a round.
 func (service *Service) evictStalledFeeds() {
 	now, limit := service.options.Loop.GetMonotonicTime(), service.options.MaxBufferedBytes
 	if service.stats.BufferedBytes <= limit/2 || now < service.nextEvictionTime {
 		return
 	}
-	service.nextEvictionTime = now + roundInterval
+	service.nextEvictionTime = now + roundInterval/4
+	timeout := stalledSendTime
+	if service.stats.BufferedBytes > limit {
+		timeout = roundInterval / 2
+	}
 	for _, feed := range slices.Clone(service.feeds) {
-		if feed.isSending && feed.bufferedBytes > 0 && now-feed.sendTime >= stalledSendTime {
+		if feed.isSending && feed.bufferedBytes > 0 && now-feed.sendTime >= timeout {
 			service.stats.EvictedCount++
 			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 				"the consumer has not taken %d bytes of changes, and the node's feeds are near their limit of %d", feed.bufferedBytes, limit))
@@ -133,10 +138,11 @@ func (service *Service) findLeader(key []byte, done func()) {
 
 // selectNode returns the leader, which applies changes first, or else a random reachable voter, or zero.
 func (service *Service) selectNode(route *pb.Route) identity.NodeID {
-	router, replicas := service.options.Coordinator.GetRouter(), route.GetShard().GetReplicas()
+	router := service.options.Coordinator.GetRouter()
 	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != 0 && router.IsReachable(leader) {
 		return leader
 	}
+	replicas := route.GetShard().GetReplicas()
 	for _, index := range service.options.Random.Perm(len(replicas)) {
 		if member := replicas[index]; member.IsVoter() && router.IsReachable(member.GetNode()) {
 			return member.GetNode()

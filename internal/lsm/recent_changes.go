@@ -25,9 +25,19 @@ func (buffer *writeBuffer) listRecordsAfter(timestamp hlc.Timestamp, maxCount in
 	if len(references) > maxCount {
 		return nil, nil, false
 	}
-	selected := slices.DeleteFunc(slices.Clone(references), func(reference recordReference) bool {
-		return table.GetRecordTimestamp(chunks.getRecord(reference)) <= timestamp
-	})
+	for _, reference := range references[:min(len(references), 2*runningMaximumInterval)] {
+		chunks.prefetchKey(reference)
+	}
+	selected := make([]recordReference, 0, len(references))
+	for index, reference := range references {
+		if ahead := index + 2*runningMaximumInterval; ahead < len(references) {
+			chunks.prefetchKey(references[ahead])
+		}
+		if table.GetRecordTimestamp(chunks.getRecord(reference)) > timestamp {
+			chunks.prefetchRecord(reference)
+			selected = append(selected, reference)
+		}
+	}
 	return chunks, chunks.appendSorted(selected[:0], selected), true
 }
 
