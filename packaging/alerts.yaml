@@ -74,6 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards that {{ $labels.instance }} leads keep rows for longer than their retention policies permit."
+      - alert: TidemarkBackupFailing
+        expr: min by (job) (tidemark_backup_failing) == 1 or min by (job) (tidemark_backup_ledger_age_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backups make no progress; 'tidemark status' says why."
+      - alert: TidemarkBackupLagging
+        expr: min by (job) (tidemark_backup_age_seconds and tidemark_backup_scheduled == 1) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore would lose {{ $value }} s of writes; 'tidemark status' names the lagging spans."
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

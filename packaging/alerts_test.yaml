@@ -47,3 +47,16 @@ tests:
       - {series: 'tidemark_leaderless_replicas{job="tidemark",instance="a"}', values: 0x5}
       - {series: 'tidemark_offline_shards{job="tidemark",instance="a"}', values: 1x5}
     promql_expr_test: *unavailable
+  - name: only scheduled backups lag, and one node's outdated view raises nothing
+    input_series:
+      - {series: 'tidemark_backup_age_seconds{job="scheduled",instance="a"}', values: 0+60x10}
+      - {series: 'tidemark_backup_scheduled{job="scheduled",instance="a"}', values: 1x10}
+      - {series: 'tidemark_backup_ledger_age_seconds{job="scheduled",instance="a"}', values: 0+60x10}
+      - {series: 'tidemark_backup_age_seconds{job="manual",instance="b"}', values: 0+60x10}
+      - {series: 'tidemark_backup_scheduled{job="manual",instance="b"}', values: 0x10}
+      - {series: 'tidemark_backup_ledger_age_seconds{job="manual",instance="b"}', values: 5x10}
+      - {series: 'tidemark_backup_ledger_age_seconds{job="manual",instance="c"}', values: 0+60x10}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname=~"TidemarkBackup.*",alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{job="scheduled"}', value: 2}]

@@ -549,8 +549,12 @@ type ClusterStatus struct {
 	ReplicationFactor uint32 `protobuf:"varint,20,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	// The number of spans with a rate limit.
 	RateLimitCount uint32 `protobuf:"varint,31,opt,name=rate_limit_count,json=rateLimitCount,proto3" json:"rate_limit_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As the answering node knows it, with only the newest period.
+	Backup *BackupStatus `protobuf:"bytes,32,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The time since the end of that period, or without one, since the repository was attached.
+	BackupAgeNanoseconds uint64 `protobuf:"varint,33,opt,name=backup_age_nanoseconds,json=backupAgeNanoseconds,proto3" json:"backup_age_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -684,6 +688,20 @@ func (x *ClusterStatus) GetReplicationFactor() uint32 {
 func (x *ClusterStatus) GetRateLimitCount() uint32 {
 	if x != nil {
 		return x.RateLimitCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetBackupAgeNanoseconds() uint64 {
+	if x != nil {
+		return x.BackupAgeNanoseconds
 	}
 	return 0
 }
@@ -1751,7 +1769,7 @@ var File_api_tidemarkpb_admin_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
+	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
 	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xf3\x06\n" +
@@ -1810,7 +1828,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0eis_at_recovery\x18. \x01(\bR\fisAtRecovery\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xb9\x05\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xa2\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1829,7 +1847,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x124\n" +
 	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x12-\n" +
 	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\x12(\n" +
-	"\x10rate_limit_count\x18\x1f \x01(\rR\x0erateLimitCount\"\x81\x04\n" +
+	"\x10rate_limit_count\x18\x1f \x01(\rR\x0erateLimitCount\x121\n" +
+	"\x06backup\x18  \x01(\v2\x19.tidemark.v1.BackupStatusR\x06backup\x124\n" +
+	"\x16backup_age_nanoseconds\x18! \x01(\x04R\x14backupAgeNanoseconds\"\x81\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1966,8 +1986,9 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	nil,                             // 21: tidemark.v1.NodeStatus.CountersEntry
 	nil,                             // 22: tidemark.v1.ProbeResponse.MemberAddressesEntry
 	(*Route)(nil),                   // 23: tidemark.v1.Route
-	(*Span)(nil),                    // 24: tidemark.v1.Span
-	(*Error)(nil),                   // 25: tidemark.v1.Error
+	(*BackupStatus)(nil),            // 24: tidemark.v1.BackupStatus
+	(*Span)(nil),                    // 25: tidemark.v1.Span
+	(*Error)(nil),                   // 26: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	21, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
@@ -1976,35 +1997,36 @@ var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	23, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
-	24, // 7: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	24, // 8: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
-	8,  // 9: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	25, // 10: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
-	22, // 11: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
-	0,  // 12: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	3,  // 13: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 14: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
-	9,  // 15: tidemark.v1.Admin.FinishRecovery:input_type -> tidemark.v1.FinishRecoveryRequest
-	11, // 16: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	13, // 17: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
-	15, // 18: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
-	17, // 19: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	19, // 20: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 21: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 22: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 23: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	10, // 24: tidemark.v1.Admin.FinishRecovery:output_type -> tidemark.v1.FinishRecoveryResponse
-	12, // 25: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	14, // 26: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
-	16, // 27: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
-	18, // 28: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	20, // 29: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	24, // 6: tidemark.v1.ClusterStatus.backup:type_name -> tidemark.v1.BackupStatus
+	23, // 7: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	25, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	25, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
+	26, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	22, // 12: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
+	0,  // 13: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	3,  // 14: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 15: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
+	9,  // 16: tidemark.v1.Admin.FinishRecovery:input_type -> tidemark.v1.FinishRecoveryRequest
+	11, // 17: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
+	13, // 18: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
+	15, // 19: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
+	17, // 20: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	19, // 21: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 22: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 23: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 24: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	10, // 25: tidemark.v1.Admin.FinishRecovery:output_type -> tidemark.v1.FinishRecoveryResponse
+	12, // 26: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	14, // 27: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
+	16, // 28: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
+	18, // 29: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	20, // 30: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_admin_proto_init() }
@@ -2012,6 +2034,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 	if File_api_tidemarkpb_admin_proto != nil {
 		return
 	}
+	file_api_tidemarkpb_backups_proto_init()
 	file_api_tidemarkpb_kv_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // DescribeProgress returns a phrase such as "copying rows (40%)".
@@ -19,6 +20,37 @@ func (restore *Restore) DescribeProgress() string {
 		text += ": " + restore.Error
 	}
 	return text
+}
+
+// GetAge returns the time from the newest restorable timestamp until now. Without one, it counts from the attachment.
+func (status *BackupStatus) GetAge(now uint64) time.Duration {
+	if status.GetRepository() == nil {
+		return 0
+	}
+	newest := status.AttachedTimestamp
+	if periods := status.Repository.Periods; len(periods) > 0 {
+		newest = periods[len(periods)-1].EndTimestamp
+	}
+	return time.Duration(now - min(now, newest))
+}
+
+// ListLaggingSpans returns the stale spans of scheduled backups, except those that wait for their first base.
+func (status *BackupStatus) ListLaggingSpans() []*StaleSpan {
+	if status.GetRepository().GetSchedule().GetEverySeconds() == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(status.Repository.StaleSpans), func(stale *StaleSpan) bool { return stale.Timestamp == 0 })
+}
+
+// DescribeBackupAge returns a phrase such as "12s old", or "" if no repository is attached.
+func (cluster *ClusterStatus) DescribeBackupAge() string {
+	switch repository := cluster.Backup.GetRepository(); {
+	case repository == nil:
+		return ""
+	case len(repository.Periods) == 0:
+		return "none restorable"
+	}
+	return time.Duration(cluster.BackupAgeNanoseconds).Round(time.Second).String() + " old"
 }
 
 // FencedLedgerMessage says what LEDGER_STATE_FENCED means for a purge.

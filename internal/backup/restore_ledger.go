@@ -15,6 +15,9 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
+// receiptBatchBytes limits the receipts that one write restores.
+const receiptBatchBytes = 256 << 10
+
 // These parts of a restore copy the ledger into the closed cluster. Each may be repeated.
 
 func getPartSpan(part *backuppb.RestorePart) keyspan.Span { return part.Span.GetKeySpan() }
@@ -147,7 +150,7 @@ func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *ba
 	_, expiredThrough, expiryError := task.newReceiptCatalog().ReadExpiryBounds(task.ctx)
 	err = cmp.Or(err, expiryError, task.awaitCall(task.Directory.SyncRecords))
 	selected, holds := record.Restore.Source, task.Purges.Holds.ListLegalHolds()
-	for batch := range divideBatches(recorded, (*backuppb.LedgerReceipt).SizeVT, task.Tuning.PageBytes/4) {
+	for batch := range divideBatches(recorded, (*backuppb.LedgerReceipt).SizeVT, receiptBatchBytes) {
 		var receipts []*shardpb.Receipt
 		var marks []receipt.Mark
 		claims := map[string][]byte{}

@@ -137,6 +137,9 @@ func (app *app) describeCommand(command *shardpb.Command) string {
 		return "prepare " + app.describeLoggedWrite(command.GetPrepare().Part)
 	case command.GetLoad() != nil:
 		return app.describeLoggedLoad(command.GetLoad())
+	case command.GetRestore() != nil:
+		restore := command.GetRestore()
+		return fmt.Sprintf("restore %d %s: %s of records", restore.Id, restore.Step, formatByteCount(uint64(len(restore.Records))))
 	}
 	return command.String()
 }

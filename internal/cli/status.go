@@ -97,6 +97,9 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	printRow(writer, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)",
 		cluster.ShardCount, cluster.UnavailableShardCount, cluster.UnderReplicatedShardCount))
 	printRow(writer, "Directory:", directoryState)
+	if age := cluster.DescribeBackupAge(); age != "" {
+		printRow(writer, "Backups:", age+", in "+cluster.Backup.Repository.Url)
+	}
 	if cluster.RateLimitCount > 0 {
 		printRow(writer, "Rate limits:", fmt.Sprintf("%d (see 'tidemark limit list')", cluster.RateLimitCount))
 	}

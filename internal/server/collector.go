@@ -38,6 +38,7 @@ type nodeSample struct {
 	erasureDeadline                                        time.Duration
 	rateLimits                                             ratelimit.Stats
 	retention                                              retention.Stats
+	backup                                                 *pb.BackupStatus
 	// stats holds the GetStats result of each component.
 	stats map[string]any
 }
@@ -89,6 +90,17 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		float64(sample.retention.OverdueShardCount))
 	emit(prometheus.CounterValue, "retention_purges_total", "Purges that retention policies made.", float64(sample.retention.PurgeCount))
 	emitGauge("seals", "Sealed spans in the shards that this node leads.", float64(sample.sealCount))
+	if repository := sample.backup.Repository; repository != nil {
+		ledgerTimestamp := max(hlc.Timestamp(repository.LedgerTimestamp), hlc.Timestamp(sample.backup.AttachedTimestamp))
+		emitGauge("backup_age_seconds", "The age of the newest time that can be restored for all keys.",
+			sample.backup.GetAge(uint64(sample.now)).Seconds())
+		emitGauge("backup_ledger_age_seconds", "The repository has every purge that is older.",
+			time.Duration(sample.now-min(sample.now, ledgerTimestamp)).Seconds())
+		emitGauge("backup_scheduled", "1 if the backups are continuous.", metrics.ConvertBool(repository.Schedule.GetEverySeconds() > 0))
+		emitGauge("backup_stale_spans", "Spans whose backups lag by over 30 s.", float64(len(sample.backup.ListLaggingSpans())))
+		emitGauge("backup_failing", "1 while the backups report an error, or after another cluster has taken over their repository.",
+			metrics.ConvertBool(sample.backup.IsFenced || sample.backup.Error != ""))
+	}
 	if credentials := server.config.Credentials; credentials != nil {
 		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
 	}
@@ -120,6 +132,7 @@ func (server *Server) sampleNode() nodeSample {
 	sample := nodeSample{status: server.admin.DescribeReplicas(), erasedThrough: server.admin.ExcludeGivenUpPurges(node.Purges.Receipts.GetUnheldWatermark()),
 		holdCount: len(node.Purges.Holds.ListHolds()), erasureDeadline: node.Purges.Holds.GetRetention().ErasureDeadline,
 		now: server.Clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
+	sample.backup = node.Backups.GetStatus()
 	sample.rateLimits, sample.retention = node.RateLimits.GetStats(), node.Purges.Enforcer.GetStats()
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
 	for _, replica := range sample.status.Replicas {
@@ -155,6 +168,7 @@ func (server *Server) listStats() map[string]any {
 		"loop": server.Loop.GetStats(), "transport": server.Network.GetStats(), "rpc": node.Endpoint.GetStats(),
 		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
 		"directory": node.Directory.GetStats(), "purge": node.Purges.GetStats(), "merge": node.Directory.Merges.GetStats(),
+		"backup": node.Backups.GetStats(),
 	}
 }
 

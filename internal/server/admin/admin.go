@@ -188,6 +188,15 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 		return nil, err
 	}
 	cluster.RateLimitCount = uint32(rateLimits.LimitCount)
+	cluster.Backup, err = backend.ReadOnLoop(ctx, server.Loop, server.Node.Backups.GetStatus)
+	if err != nil {
+		return nil, err
+	}
+	if repository := cluster.Backup.Repository; repository != nil {
+		repository.Periods = repository.Periods[max(len(repository.Periods)-1, 0):]
+	}
+	cluster.BackupAgeNanoseconds = uint64(cluster.Backup.GetAge(uint64(server.Clock.GetPhysicalTime())))
+	cluster.Warnings = append(cluster.Warnings, listBackupWarnings(cluster.Backup)...)
 	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
 	for _, node := range nodes {
 		node.Replicas = nil

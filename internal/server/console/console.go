@@ -62,6 +62,7 @@ type consoleState struct {
 	Problems              []consoleProblem `json:"problems"`
 	HotShards             []consoleShard   `json:"hot_shards"`
 	Points                []chartPoint     `json:"points"`
+	BackupAge             string           `json:"backup_age"`
 	Warnings              []string         `json:"warnings"`
 	// HasCurrentPoint is false if the last of Points is from before a time in which nobody watched.
 	HasCurrentPoint bool `json:"has_current_point"`
@@ -180,7 +181,8 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId, IsAvailable: cluster.IsAvailable,
 		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
 		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount,
-		PutRefusingCount: cluster.PutRefusingShardCount, Warnings: cluster.Warnings, HasCurrentPoint: previous != nil}
+		PutRefusingCount: cluster.PutRefusingShardCount, Warnings: cluster.Warnings, HasCurrentPoint: previous != nil,
+		BackupAge: cluster.DescribeBackupAge()}
 	if !cluster.Directory.IsAvailable {
 		state.DirectoryProblem = cluster.Directory.Explanation
 	}
