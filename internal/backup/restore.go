@@ -180,7 +180,7 @@ func (step *restoreStep) runState() (err error) {
 	case restore.State == restoreSplitting:
 		return runInOrder(step.splitAtRows, step.finishState)
 	case restore.State == restoreCopyingRows:
-		return runInOrder(step.copyRows, step.finishState)
+		return runInOrder(step.copyRows, step.finishRows)
 	}
 	return runInOrder(step.copySettings, step.attachSource, func() error { return step.openShards(restoreComplete) })
 }
@@ -228,6 +228,20 @@ func enterNextState(record *backuppb.RestoreRecord) {
 
 func (step *restoreStep) finishState() error { return step.updateRecord(enterNextState) }
 
+// finishRows chooses one GC threshold for all shards. With their own, a merge would raise a shard's threshold above recent reads.
+func (step *restoreStep) finishRows() error {
+	latest, err := awaitResult(step.task, func(done func(hlc.Timestamp, *pb.Error)) {
+		step.Coordinator.LogRestore(newAddCommand(step.record, keyspan.Span{}), done)
+	})
+	if err != nil {
+		return err
+	}
+	return step.updateRecord(func(record *backuppb.RestoreRecord) {
+		enterNextState(record)
+		record.RowsTimestamp = uint64(latest)
+	})
+}
+
 // fixLedger chooses the ledger's state that the restore applies, after a take-over has made it final.
 func (step *restoreStep) fixLedger() error {
 	ledger := step.source.Ledger
@@ -258,7 +272,7 @@ func (task *task) takeOver(source *source, marks []*backuppb.PurgeMark) error {
 
 func (step *restoreStep) openShards(finalState pb.RestoreState) error {
 	err := step.logRestore(&shardpb.Restore{
-		Id: step.record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}),
+		Id: step.record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}), AfterTimestamp: step.record.RowsTimestamp,
 		Timestamp: step.record.Timestamp, RequestThreshold: step.record.RequestTimestampBound,
 	})
 	if err != nil {

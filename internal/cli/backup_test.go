@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -51,8 +54,8 @@ func runProto[Message proto.Message](runner commandRunner, message Message, argu
 func TestRestoreHasTheBackupWithoutLaterPurges(t *testing.T) {
 	t.Parallel()
 	url := "file://" + t.TempDir()
-	source := newCommandRunner(t, localtest.StartCluster(t, local.Options{SplitKeys: [][]byte{[]byte("gone/5")},
-		Settings: quickErasureSettings}))
+	cluster := localtest.StartCluster(t, local.Options{SplitKeys: [][]byte{[]byte("gone/5")}, Settings: quickErasureSettings})
+	source := newCommandRunner(t, cluster)
 	source.requireExit(exitSuccess, "hold", "create", "--prefix", "held/", "--name", "case")
 	source.requireExit(exitSuccess, "role", "grant", "chat", "read", "--prefix", "kept/")
 	source.requireExit(exitSuccess, "purge", "settings", "--max-shards", "7")
@@ -72,6 +75,17 @@ func TestRestoreHasTheBackupWithoutLaterPurges(t *testing.T) {
 	require.Equal(t, []purgeBackupRecord{{url, receipt.CommitTimestamp + uint64(30*24*time.Hour)}}, receipt.Backups)
 	require.Equal(t, "recorded", receipt.LedgerState)
 	source.requireExit(exitSuccess, "backup", "verify", url)
+	source.waitForOutput("status", "s old, in "+url)
+	for path, expected := range map[string]string{"metrics": `tidemark_backup_age_seconds \d`, "console/state": `"backup_age":"\w+ old"`} {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			response, err := http.Get(cluster.Nodes[0].GetURL() + path)
+			require.NoError(collect, err)
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			require.NoError(collect, err)
+			require.Regexp(collect, expected, string(body))
+		}, time.Minute, 100*time.Millisecond)
+	}
 	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, "needs a new cluster")
 	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "create", "file://"+t.TempDir()).stderr, "one repository")
 
@@ -102,6 +116,7 @@ func TestRestoreHasTheBackupWithoutLaterPurges(t *testing.T) {
 
 	require.Contains(t, source.requireExit(exitCheckFailed, "purge", "wait", source.runPurge("--prefix", "kept/").PurgeID).stderr,
 		"taken over")
+	source.waitForOutput("status", "another cluster has taken over")
 	source.requireExit(exitSuccess, "backup", "detach", url)
 	source.requireExit(exitSuccess, "purge", "wait", "offboard")
 	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "create", url).stderr, "belongs to cluster")
@@ -181,6 +196,7 @@ func TestDamagedFileIsNamedAndNoPartialRestoreServes(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
 	require.Contains(t, target.requireExit(exitUnavailable, "get", "a", "--timeout", "2s").stderr, "until the restore is complete")
+	target.waitForOutput("status", "is restored: stopped")
 	require.NotEqual(t, exitSuccess, target.runWithInput("", "put", "b", "value", "--timeout", "1s").exitCode)
 	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
 	require.Equal(t, source.exportLines("--start", "a", "--end", "b"), target.exportLines("--start", "a", "--end", "b"))

@@ -59,7 +59,7 @@ func (machine *Machine) applyRestore(command *shardpb.Restore, timestamp hlc.Tim
 	case command.Step == shardpb.Restore_STEP_ADD:
 		return machine.addRestoredData(command, timestamp)
 	case command.Step == shardpb.Restore_STEP_OPEN:
-		machine.finishRestore(command, timestamp)
+		machine.finishRestore(command)
 	case !state.IsRestoring():
 		return machine.closeIfUnused(command.Id, timestamp, result)
 	}
@@ -89,7 +89,9 @@ func (machine *Machine) closeIfUnused(restoreID uint64, timestamp hlc.Timestamp,
 	return err
 }
 
-func (machine *Machine) finishRestore(command *shardpb.Restore, timestamp hlc.Timestamp) {
+// finishRestore opens the shard. Its history starts at command.AfterTimestamp, which exceeds the commit timestamps of all restored rows.
+func (machine *Machine) finishRestore(command *shardpb.Restore) {
+	timestamp := hlc.Timestamp(command.AfterTimestamp)
 	state, finished := &machine.state, &shardpb.RestoreState{Id: command.Id, IsFinished: true, Timestamp: machine.state.Restore.GetTimestamp()}
 	if state.IsRestoring() && command.Timestamp != 0 {
 		finished.Timestamp, state.FirstPointDelete, state.FirstRangeDelete = uint64(timestamp), 0, 0

@@ -225,7 +225,9 @@ type RestoreRecord struct {
 	Request    *tidemarkpb.RestoreClusterRequest `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
 	FenceToken uint64                            `protobuf:"fixed64,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	// The cluster that has made the progress.
-	ClusterId     uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// From RESTORE_STATE_OPENING on: every restored row has committed below it.
+	RowsTimestamp uint64 `protobuf:"fixed64,11,opt,name=rows_timestamp,json=rowsTimestamp,proto3" json:"rows_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *RestoreRecord) GetFenceToken() uint64 {
 func (x *RestoreRecord) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetRowsTimestamp() uint64 {
+	if x != nil {
+		return x.RowsTimestamp
 	}
 	return 0
 }
@@ -588,7 +597,7 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xab\x03\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xd2\x03\n" +
 	"\rRestoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
@@ -602,7 +611,8 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"fenceToken\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\x06R\tclusterId\"\xf9\x03\n" +
+	" \x01(\x06R\tclusterId\x12%\n" +
+	"\x0erows_timestamp\x18\v \x01(\x06R\rrowsTimestamp\"\xf9\x03\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
