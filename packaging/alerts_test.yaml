@@ -48,6 +48,7 @@ tests:
       - {series: 'tidemark_offline_shards{job="tidemark",instance="a"}', values: 1x5}
     promql_expr_test: *unavailable
   - name: only scheduled backups lag, and one node's outdated view raises nothing
+    interval: 1m
     input_series:
       - {series: 'tidemark_backup_age_seconds{job="scheduled",instance="a"}', values: 0+60x10}
       - {series: 'tidemark_backup_scheduled{job="scheduled",instance="a"}', values: 1x10}
