@@ -14,6 +14,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/balancer"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
@@ -159,7 +161,12 @@ func Open(options Options) (*Directory, error) {
 	directory.sequence = cached.GetSequence()
 	for _, record := range cached.GetRecords() {
 		directory.catalog.Put(record)
-		directory.publishLocation(record)
+	}
+	for _, node := range directory.catalog.ListNodes() {
+		directory.publishAddress(node)
+	}
+	for _, shardID := range directory.catalog.GetShardIDsByStart() { // Any other order takes quadratic time.
+		directory.publishShard(shardID)
 	}
 	if err := directory.checkMembership(); err != nil {
 		return nil, err
@@ -280,12 +287,25 @@ func (directory *Directory) GetStats() Stats {
 
 // applyRecord adds a record from the change feed.
 func (directory *Directory) applyRecord(record *directorypb.Record) {
+	previousNode := directory.catalog.GetNode(identity.NodeID(record.Node.GetId()))
 	for _, id := range directory.catalog.Put(record) {
 		delete(directory.hints, id)
 		directory.leaderLog.RemoveShard(id)
 	}
 	directory.sequence = record.Sequence
-	directory.observeRecord(record)
+	if previousNode != nil && differsOnlyInFaults(previousNode, record.Node) { // Each fault would rewrite every node's cache file.
+		directory.publishAddress(record.Node)
+		directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.GetShardIDs())))
+	} else {
+		directory.observeRecord(record)
+	}
+}
+
+func differsOnlyInFaults(previous, current *directorypb.NodeRecord) bool {
+	edited := proto.CloneOf(previous)
+	edited.UnreachableTimestamp, edited.Faults = current.UnreachableTimestamp, current.Faults
+	edited.AbsenceWatermark = current.AbsenceWatermark
+	return proto.Equal(edited, current)
 }
 
 // observeRecord acts on a change of the catalog.

@@ -48,7 +48,7 @@ type reporter struct {
 	snapshotWriteTimes map[snapshot.ChunkWrite]time.Duration
 	// restoreCount is added to the boot ID, so that the service takes a process that was restored from a snapshot for a new one.
 	restoreCount uint64
-	// waiters are called after the next complete exchange.
+	// waiters are called after the next exchange that ends with the last record.
 	waiters []func(*pb.Error)
 }
 
@@ -156,17 +156,21 @@ func (reporter *reporter) sendReport(report *directorypb.Report) {
 			reporter.applyFeed(response.Feed)
 		}
 		reporter.isInFlight = false
-		if response.Feed.GetHasMore() {
+		if hasMoreRecords(response.Feed) {
 			reporter.waiters, waiters = append(waiters, reporter.waiters...), nil
-			reporter.isRequested = true
 		}
-		if reporter.isRequested {
+		if reporter.isRequested || response.Feed.GetHasMore() {
 			reporter.requestReport()
 		}
 		for _, waiter := range waiters {
 			waiter(response.Error)
 		}
 	})
+}
+
+// hasMoreRecords relies on the hints following the last record. In a large fleet they can take a minute after an outage.
+func hasMoreRecords(feed *directorypb.Feed) bool {
+	return feed.GetHasMore() && len(feed.Records) > 0 && len(feed.Hints) == 0
 }
 
 // estimateTime serves a node without replicas, which has no peers to check its clock against. serviceTime may be zero.
@@ -302,7 +306,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.applyClusterState()
 	}
 	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)
-	reporter.isSynced = reporter.isSynced || !feed.HasMore
+	reporter.isSynced = reporter.isSynced || !hasMoreRecords(feed)
 	reporter.balancer.ObserveLoads(feed)
 	if leaders := reporter.measuredLeaders; leaders != nil {
 		reporter.measuredLeaders = nil

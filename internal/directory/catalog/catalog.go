@@ -80,6 +80,9 @@ func (catalog *Catalog) GetNodeIDs() []identity.NodeID { return catalog.nodeIDs 
 // GetShardIDs returns the sorted IDs of all shards. The result is read-only, and valid until the next Put.
 func (catalog *Catalog) GetShardIDs() []identity.ShardID { return catalog.shardIDs }
 
+// GetShardIDsByStart is GetShardIDs in the order of the start keys, with the system shards first.
+func (catalog *Catalog) GetShardIDsByStart() []identity.ShardID { return catalog.idsByStart }
+
 // GetCluster returns the cluster record, or nil.
 func (catalog *Catalog) GetCluster() *directorypb.ClusterRecord {
 	return catalog.records.Get(Key{kind: kindCluster}).GetCluster()
