@@ -154,7 +154,9 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 		if symptom == 0 && faultLimit.isExceeded(latency.sustained, reference) {
 			symptom = signalSymptoms[signal]
 		}
-		isSlow = isSlow || limit.isExceeded(latency.sustained, reference)
+		// Without requests, the node's syncs are background work, and the idle disks of its peers are no reference for them.
+		hasReference := signal != signalDisk || reference > 0 || report.load.RequestRate >= 1 || report.shedShare > 0
+		isSlow = isSlow || symptom != 0 || hasReference && limit.isExceeded(latency.sustained, reference)
 	}
 	monitor.updateShare(isSlow, symptom)
 	return health.symptoms | monitor.detectStalls(commonStall)

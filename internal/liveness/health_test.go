@@ -188,3 +188,14 @@ func TestBusyNodeWaivesTheProbationOfARepeatedCrash(t *testing.T) {
 		require.Zero(t, nodes[3].GetLeaderShare(2))
 	})
 }
+
+func TestBackgroundSyncsBesideIdleDisksCostNoShare(t *testing.T) {
+	for requestRate, expectedShare := range map[float64]float64{0: 1, 100: 0} {
+		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+			nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: requestRate, Capacity: 1} })
+			nodes[1].syncDelay = 9 * time.Millisecond
+			world.RunFor(10 * time.Second)
+			require.Equal(t, expectedShare, nodes[2].GetLeaderShare(1))
+		})
+	}
+}
