@@ -17,6 +17,34 @@ the Go client's queues, and its timed tests give a node only one fault.
 | Each shard without a leader got a retry every 150 ms from each client. | A client's searches share one rate. | With 3,000 shards, 2.8 and 3.0 requests per call instead of 4.1 to 4.7; no faster recovery. |
 | One follower forwarded all calls of a bypassed shard. | Keys spread over the followers. | At 70% of the peak, p99 stayed at 230 to 820 ms before the change. |
 
+## Results on a quiet machine
+
+Two scenarios ran at a time on a quiet 32-core virtual machine, each with its generator on 16 cores and its data on tmpfs. The load was `--load-share 0.7` of a peak of 182,000 to
+283,000 rows/s. Each ran once unless noted, before the last change above.
+
+| Scenario | Result | Target |
+|---|---|---|
+| `leader-kill`, twice | **119 to 326 ms** | 100 |
+| `leader-pause` | 436 to 442 ms | 500 |
+| `two-nodes` | 371, 342 and **680 ms**; at their returns 108, **199 and 1,630** | 600; 150 |
+| `rolling-restart` | **309 ms**, and 69 without a fault. At 20,000 rows/s, twice: 43 ms | 100 |
+| `nodes-return`, twice | 1.1 to 1.7 times the normal p99 after 3 s; **1.3 to 4.1** before | 2 |
+| `half-cpu` | 0.007% of the calls | 1 |
+| `client-partition` | 877 ms, but p99 stayed **36** times normal | 1,000; 1.5 |
+| `noisy-tenant` | 1.6 times with large values, and 1.3 to 1.9 with purges | 2 |
+| `overload-recovery` | 94% of the peak, and a normal p99 2 s later. Two earlier runs: **85 and 87%** | 90 |
+| `overload` | 91% (earlier **76%**), but a p99 of **107 ms** afterwards. The peak itself had fallen to 76% by then. | 80; 36 |
+
+A kill pays for [the late end of its sockets](crash-detection.md). Its shards then go to two neighbors, whose load rises by half, to about their capacity, so the backlog drains slowly.
+Three of five nodes are at their capacity too, and a returning node's replay takes three of the shared cores.
+
+At their own loads, before these changes, `slow-follower`, `lagging-follower`, `leader-partition`, three `degraded` scenarios and two runs of `many-clients` met every limit. `leader-pause` did in one run of two.
+
+## An idle node lost its share
+
+A node without requests shed half of its leaderships in one simulated run. Its own background syncs took 8 ms, and its idle peers reported none. Such a node now needs a peer's
+sync as a reference before mild slowness counts.
+
 ## Wrong guesses
 
 - **A relay that succeeds its paused leader keeps the call until its timeout.** The test for it passed without the fix, because a call fails once its peer is down.

@@ -23,6 +23,9 @@ Virtual time charges no CPU time, so these ran alone, on a busy machine, with th
 | A new service loads the records: longest callback | 590 ms, which exceeds the failure timeout | 2 ms, in steps |
 | The input of each second's plan: longest callback | 78 ms | 30 ms in steps; 1.3 ms once the catalog also counted voters |
 | The plan itself, on a worker | 142 ms | Unchanged |
+| A restart fills the route cache | 19 s, in the records' order | In key order, which only appends; not timed |
+| A node's fault makes every node list and rewrite its records | 29 ms of its loop, 200 ms later | With the next write of routes |
+| `Sync` waits for the leader hints too | Up to the times below | It waits only for records |
 
 ## What still grows with the fleet
 

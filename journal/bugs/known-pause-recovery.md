@@ -10,7 +10,7 @@ four runs. At lower rates it was normal. Eight other chaos scenarios missed a li
 
 **Cause:** Not examined.
 
-**What is left:** No fix was attempted.
+**What is left:** At 20,000 rows/s on a quiet machine, p99 was 0.9 and 1.1 times normal in two runs. The case near capacity was not repeated.
 
 **Test:** `TestLatencyIsNormalSoonAfterAPauseWithManyClients` in `internal/chaos`. It compares latencies, so it runs only with
 `FAIL_KNOWN_BUGS=1`, on an idle machine.
