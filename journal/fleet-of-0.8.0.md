@@ -43,3 +43,12 @@ What it showed:
 - At the higher rate the network is the limit: the bare echo took almost four times as long, while the median server used 0.63 of its four cores.
 
 A mistake: the power loss also ended the echo servers and the metric samplers, so the last two phases have only logs and the generators' records.
+
+## The questions for release 0.8.0
+
+1. Do the fixes for the client's refusals, a zone's return and unsettled leaderships work where those faults appeared? Loopback has no retransmission back-off.
+2. What do a continuous backup and one whole feed cost with 9,000 shards, and how far do they lag during the same faults? The ledger and the planner
+   of bases run on one node, whose load depends on the fleet's size.
+3. Does a restore onto 120 nodes have a serial step?
+
+The cluster starts with 0.7.0 and is upgraded under load, which compares both releases on the same machines.
