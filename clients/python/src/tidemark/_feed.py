@@ -1,0 +1,78 @@
+"""The events of a change feed."""
+
+import math
+from collections.abc import Generator
+from contextlib import closing
+from dataclasses import dataclass
+
+from tidemark._binding import Binding
+from tidemark._connection import Connection
+from tidemark._retry import AttemptError, Retry
+from tidemark._types import Span, decode_span
+from tidemark.proto import feed_pb2
+
+# Even a stalled feed has a response every three seconds.
+_SILENCE_SECONDS = 6.0
+
+
+@dataclass(frozen=True, slots=True)
+class PutEvent:
+    """origin is the timestamp that reads return. It differs from timestamp only for a loaded row."""
+
+    timestamp: int
+    key: bytes
+    value: bytes
+    origin: int
+
+
+@dataclass(frozen=True, slots=True)
+class DeleteEvent:
+    timestamp: int
+    key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class DeleteRangeEvent:
+    """Removes the rows in span that have a lower timestamp and an origin at or below cutoff. One purge's events share purge_id."""
+
+    timestamp: int
+    span: Span
+    cutoff: int
+    purge_id: str
+
+
+@dataclass(frozen=True, slots=True)
+class ResolvedEvent:
+    """No later event has a timestamp at or below this one."""
+
+    timestamp: int
+    cluster_id: int
+
+
+Event = PutEvent | DeleteEvent | DeleteRangeEvent | ResolvedEvent
+
+
+def _decode_change(change: feed_pb2.Change) -> Event:
+    if change.HasField("span"):
+        return DeleteRangeEvent(change.timestamp, decode_span(change.span), change.cutoff, change.purge_id)
+    if change.delete:
+        return DeleteEvent(change.timestamp, change.key)
+    return PutEvent(change.timestamp, change.key, change.value, change.origin)
+
+
+def read_events(connection: Connection, request: feed_pb2.WatchRequest, binding: Binding) -> Generator[Event, None, None]:
+    """Yield the events of request, which this advances. After a failure, continue from the last resolved timestamp."""
+    retry, resolved = Retry(math.inf, binding), 0
+    while True:
+        try:
+            with closing(connection.read_stream("Feed/Watch", request, feed_pb2.WatchResponse, _SILENCE_SECONDS, binding)) as responses:
+                for response in responses:
+                    yield from map(_decode_change, response.changes)
+                    if response.resolved_timestamp > resolved:
+                        resolved = request.from_timestamp = response.resolved_timestamp
+                        retry = Retry(math.inf, binding)
+                        yield ResolvedEvent(resolved, response.cluster_id)
+        except AttemptError as failure:
+            retry.wait_after_failure(failure)
+        else:
+            return
