@@ -19,6 +19,7 @@ from tidemark._binding import Ancestry, Binding, select_latest
 from tidemark._endpoint import Endpoint
 from tidemark._errors import ClosedError, ClusterReplacedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError, TwoSuccessorsError
 from tidemark._retry import AttemptError, Retry
+from tidemark._stream import MAX_MESSAGE_BYTES
 from tidemark.proto import kv_pb2, purges_pb2
 
 Response = TypeVar("Response", bound=Message)
@@ -27,7 +28,6 @@ API_VERSION = 1
 # The timeout of an attempt starts here, so that a paused node is left soon, and doubles for each attempt that has reached it.
 _ATTEMPT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1 << 20
-_MAX_MESSAGE_BYTES = 17 << 20
 # How long the other endpoints may take to name their cluster once one has answered.
 _CLUSTER_CHECK_SECONDS = 1.0
 # The bounds of the delay before an endpoint is asked for a cutoff again.
@@ -156,8 +156,8 @@ class Connection:
         if isinstance(request, kv_pb2.WriteRequest):
             request.after_timestamp = retry.binding.highest_timestamp
         encoded = request.SerializeToString()
-        if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
-            raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
+        if len(encoded) > MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
+            raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         index, timeout_count = self._preferred_index, 0
         while True:
@@ -167,10 +167,12 @@ class Connection:
                 index = self._find_responsive_endpoint(retry)
             endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
-                invoke = endpoint.get_method(method)
-                response = invoke(
-                    encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=_make_metadata(retry.binding.cluster_id)
-                )
+                attempt_timeout, cluster_id = min(timeout, retry.get_remaining_seconds()), retry.binding.cluster_id
+                response = endpoint.streams.call_method(method, request, attempt_timeout, cluster_id)
+                if response is None:
+                    response = endpoint.get_method(method)(encoded, timeout=attempt_timeout, metadata=_make_metadata(cluster_id))
+            except AttemptError as error:
+                failure = error
             except ValueError as error:
                 failure = self._describe_unsent_attempt(endpoint, error)
             except grpc.RpcError as error:

@@ -1,19 +1,20 @@
-"""The gRPC channel to one address, which only a node may answer."""
+"""The gRPC channel and the streams to one address, which only a node may answer."""
 
 import os
 import re
 import socket
 import ssl
 import threading
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import grpc
 
 from tidemark._errors import InvalidArgumentError
+from tidemark._stream import ALPN_PROTOCOL, HANDSHAKE_SECONDS, PREFIX, StreamPool
 from tidemark._types import check_text
 
-_HANDSHAKE_SECONDS = 10.0
 # The part of a gRPC target before its host:port.
 _TARGET_SCHEME = re.compile(r"^(dns:(//[^/]*/)?|ipv[46]:)")
 _CHANNEL_OPTIONS = [
@@ -39,30 +40,57 @@ class _UserCredentials(grpc.ChannelCredentials):  # type: ignore[misc]
 
     def __init__(self, authority: bytes | None, key: bytes | None, certificate: bytes | None) -> None:
         """The arguments are those of grpc.ssl_channel_credentials."""
-        self.key, self.certificate = key, certificate
+        self.authority, self.key, self.certificate = authority, key, certificate
         super().__init__(grpc.ssl_channel_credentials(authority, key, certificate)._credentials)
-        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # As in gRPC, an intermediate authority can be a trust anchor.
-        if authority is not None:
-            self.context.load_verify_locations(cadata=authority.decode("ascii", "ignore"))
-        elif default_path := os.environ.get("GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"):
-            self.context.load_verify_locations(default_path)
-        else:
-            self.context.load_default_certs()
-        self.context.set_alpn_protocols(["h2"])
+        self.context = _create_context(authority, "h2")
+        # Streams need a context that has the user's key.
+        self.stream_context: ssl.SSLContext | None = None
 
     def fetch_node_certificate(self, address: str) -> str:
-        """Return the certificate of address as PEM. Raise OSError or ValueError unless it is that of a node on that host."""
-        parts = urlsplit("//" + _TARGET_SCHEME.sub("", address))
-        with (
-            socket.create_connection((parts.hostname, parts.port or 443), _HANDSHAKE_SECONDS) as plain,
-            self.context.wrap_socket(plain, server_hostname=(parts.hostname or "").partition("%")[0]) as secured,
-        ):
-            subject = (secured.getpeercert() or {}).get("subject", ())
-            names = [attribute[1] for part in subject for attribute in part if attribute[0] == "commonName"]
-            if names != ["node"]:
-                raise ValueError(f"certificate has the common names {names}, expected 'node'")
+        """Return the certificate of address as PEM. Raise as _connect_socket does."""
+        with _connect_socket(address, self.context) as secured:
+            assert isinstance(secured, ssl.SSLSocket)
             return ssl.DER_cert_to_PEM_cert(secured.getpeercert(binary_form=True) or b"")
+
+
+def _create_context(authority: bytes | None, protocol: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # As in gRPC, an intermediate authority can be a trust anchor.
+    if authority is not None:
+        context.load_verify_locations(cadata=authority.decode("ascii", "ignore"))
+    elif default_path := os.environ.get("GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"):
+        context.load_verify_locations(default_path)
+    else:
+        context.load_default_certs()
+    context.set_alpn_protocols([protocol])
+    return context
+
+
+def _connect_socket(address: str, context: ssl.SSLContext | None) -> socket.socket:
+    """Raise OSError or ValueError after a failure, and with context, unless the certificate is that of a node on that host."""
+    parts = urlsplit("//" + _TARGET_SCHEME.sub("", address))
+    plain = socket.create_connection((parts.hostname, parts.port or 443), HANDSHAKE_SECONDS)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if context is None:
+        return plain
+    secured = context.wrap_socket(plain, server_hostname=(parts.hostname or "").partition("%")[0])
+    subject = (secured.getpeercert() or {}).get("subject", ())
+    names = [attribute[1] for part in subject for attribute in part if attribute[0] == "commonName"]
+    if names != ["node"]:
+        secured.close()
+        raise ValueError(f"certificate has the common names {names}, expected 'node'")
+    return secured
+
+
+def _connect_stream(address: str, credentials: _UserCredentials | None) -> socket.socket:
+    """Return a connection that has selected the client stream. Raise as _connect_socket does."""
+    if credentials is None:
+        plain = _connect_socket(address, None)
+        plain.sendall(PREFIX)
+        return plain
+    if credentials.stream_context is None:
+        raise ValueError("credentials is not a result of load_credentials")
+    return _connect_socket(address, credentials.stream_context)
 
 
 def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc.ChannelCredentials:
@@ -71,6 +99,8 @@ def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc
     key_path, certificate_path = directory / f"{name}.key", directory / f"{name}.crt"
     credentials = _UserCredentials((directory / "ca.crt").read_bytes(), key_path.read_bytes(), certificate_path.read_bytes())
     credentials.context.load_cert_chain(certificate_path, key_path)
+    credentials.stream_context = _create_context(credentials.authority, ALPN_PROTOCOL)
+    credentials.stream_context.load_cert_chain(certificate_path, key_path)
     return credentials
 
 
@@ -100,6 +130,7 @@ class Endpoint:
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
         self._credentials = None if credentials is None else _convert_credentials(credentials)
+        self.streams = StreamPool(address, partial(_connect_stream, address, self._credentials))
         self._lock = threading.Lock()
         self._is_closed = False
         self._channel: grpc.Channel | None = None
@@ -145,5 +176,6 @@ class Endpoint:
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
+        self.streams.close()
         if self._channel is not None:
             self._channel.close()
