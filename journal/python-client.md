@@ -17,4 +17,20 @@ With the preferred endpoint of five paused, the cutoff arrived after 30, 33, 31,
 
 A get takes 380 to 470 µs of the client's CPU, most of it inside gRPC. Long pages were the worst case: a frozen dataclass assigns each field through
 `object.__setattr__`, and `ByteSize` encoded every response again. Without both, a page of 1,000 rows takes 2,340 to 2,440 µs instead of 3,030 to 3,510, in
-three alternating runs. The [client stream](../docs/formats/client-stream.md) would avoid gRPC's cost, and was not tried.
+three alternating runs.
+
+## The client stream
+
+Among named purges, multi-gets, unary gRPC and Python, Python had the widest gap: 800 gets per second, where one Go caller makes 9,000.
+Reads and writes now use the [client stream](../docs/formats/client-stream.md), with one blocking socket for each concurrent call. Multiplexing would need a reader
+thread and a hand-off per call.
+
+A thread opens a stream after 32 calls that found none, and no call waits for it. So gRPC still reports connection and certificate errors, and a gRPC proxy still works.
+A broken stream is an attempt with an unknown outcome, which the existing retries handle.
+
+| Client µs per call; three alternating runs on a busy machine | Get | Put | 50 rows | 1,000 rows | 100 keys | Purge |
+|---|---|---|---|---|---|---|
+| gRPC | 468-524 | 728-824 | 624-656 | 2,573-3,031 | 1,370-1,584 | 1,530-1,710 |
+| Stream | 66-87 | 171-226 | 102-187 | 1,352-2,063 | 541-727 | 859-1,202 |
+
+One caller's gets rose from 789-864 to 3,436-4,790 per second. A purge's cutoff still uses gRPC, because it is hedged.
