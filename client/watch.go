@@ -93,7 +93,7 @@ func (client *Client) ListPartitions(ctx context.Context, span Span, count int) 
 }
 
 // Watch yields the changes of span. The first event resolves the start. After a failure of its node, the feed continues
-// from the last resolved timestamp, so later events may repeat. Only ctx limits it, and it outlasts outages.
+// from the last resolved timestamp, so later events may repeat. It must start within Options.Timeout, and then outlasts outages.
 // An error is yielded last. After ErrBelowGCThreshold or ErrClusterReplaced, the caller must discard its copy and scan the span again.
 func (client *Client) Watch(ctx context.Context, span Span, options WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -124,6 +124,7 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 		return &Error{Code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, Message: message, cause: ErrClusterReplaced}
 	}
 	var addresses []string
+	startDeadline := client.getTime() + client.options.Timeout
 	for delay := minWatchRetryDelay; ; addresses, delay = addresses[1:], min(2*delay, maxWatchRetryDelay) {
 		if len(addresses) == 0 {
 			addresses = client.listRouteAddresses()
@@ -136,6 +137,9 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 		client.reportMismatch(addresses[0], err)
 		failure := decodeFailure(err)
 		if failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE && failure.Code != pb.ErrorCode_ERROR_CODE_OVERLOADED {
+			return failure
+		}
+		if !watch.hasResolved && client.getTime() > startDeadline && client.getEndCause(ctx) == nil {
 			return failure
 		}
 		if watch.request.FromTimestamp != start {

@@ -106,9 +106,12 @@ type NodeStatus struct {
 	// The highest lag_nanoseconds of its replicas.
 	LagNanoseconds uint64 `protobuf:"varint,21,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
 	// The shards of which the node is a voter, but has no running replica, after a loss of data that it has recorded.
-	LostShardIds  []uint64 `protobuf:"varint,41,rep,packed,name=lost_shard_ids,json=lostShardIds,proto3" json:"lost_shard_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostShardIds []uint64 `protobuf:"varint,41,rep,packed,name=lost_shard_ids,json=lostShardIds,proto3" json:"lost_shard_ids,omitempty"`
+	// The change feeds that the node serves, and the age of the oldest resolved timestamp of those without an end.
+	FeedCount          uint32 `protobuf:"varint,60,opt,name=feed_count,json=feedCount,proto3" json:"feed_count,omitempty"`
+	FeedLagNanoseconds uint64 `protobuf:"varint,61,opt,name=feed_lag_nanoseconds,json=feedLagNanoseconds,proto3" json:"feed_lag_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -293,6 +296,20 @@ func (x *NodeStatus) GetLostShardIds() []uint64 {
 		return x.LostShardIds
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetFeedCount() uint32 {
+	if x != nil {
+		return x.FeedCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFeedLagNanoseconds() uint64 {
+	if x != nil {
+		return x.FeedLagNanoseconds
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -1772,7 +1789,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xf3\x06\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xc4\a\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1799,7 +1816,10 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bcounters\x18\x13 \x03(\v2%.tidemark.v1.NodeStatus.CountersEntryR\bcounters\x126\n" +
 	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x12'\n" +
 	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x12$\n" +
-	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
+	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x12\x1d\n" +
+	"\n" +
+	"feed_count\x18< \x01(\rR\tfeedCount\x120\n" +
+	"\x14feed_lag_nanoseconds\x18= \x01(\x04R\x12feedLagNanoseconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b(\x10)\"\xce\x04\n" +

@@ -1,6 +1,10 @@
 package tidemarkpb
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
 
 // MaxPartitionCount limits ListPartitionsRequest.Count.
 const MaxPartitionCount = 10_000
@@ -21,4 +25,17 @@ func (request *ListPartitionsRequest) Validate() *Error {
 		return NewInvalidError("count is %d, expected 1 to %d", request.Count, MaxPartitionCount)
 	}
 	return request.Span.Validate("span")
+}
+
+// DescribeFeeds returns the number of change feeds and their highest lag, or "" if there is none.
+func (cluster *ClusterStatus) DescribeFeeds() string {
+	var count uint32
+	var lag time.Duration
+	for _, node := range cluster.Nodes {
+		count, lag = count+node.FeedCount, max(lag, time.Duration(node.FeedLagNanoseconds))
+	}
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d, at most %.1f s behind", count, lag.Seconds())
 }

@@ -100,6 +100,9 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	if age := cluster.DescribeBackupAge(); age != "" {
 		printRow(writer, "Backups:", age+", in "+cluster.Backup.Repository.Url)
 	}
+	if feeds := cluster.DescribeFeeds(); feeds != "" {
+		printRow(writer, "Feeds:", feeds)
+	}
 	if cluster.RateLimitCount > 0 {
 		printRow(writer, "Rate limits:", fmt.Sprintf("%d (see 'tidemark limit list')", cluster.RateLimitCount))
 	}

@@ -46,6 +46,21 @@ func TestWatchPrintsEachKindOfEvent(t *testing.T) {
 	}
 }
 
+func TestStatusCountsTheFeedsOfPartitions(t *testing.T) {
+	t.Parallel()
+	nodes := localtest.StartCluster(t, local.Options{NodeCount: 1, SplitKeys: [][]byte{[]byte("a/5")}})
+	runner := newCommandRunner(t, nodes)
+	require.Equal(t, []spanRecord{{Start: "a/", End: "a/5"}, {Start: "a/5", End: "a0"}},
+		runJSON[map[string][]spanRecord](runner, "watch", "partitions", "--prefix", "a/", "--count", "3")["partitions"])
+	require.Contains(t, runner.requireExit(exitInvalidInput, "watch", "partitions", "--all").stderr, "count is 0")
+	require.NotContains(t, runner.requireExit(exitSuccess, "status").stdout, "Feeds:")
+	for _, err := range dialNodes(t, nodes).Watch(t.Context(), client.NewSpan([]byte("a/"), []byte("a/5")), client.WatchOptions{}) {
+		require.NoError(t, err)
+		require.Regexp(t, `Feeds: +1, at most [\d.]+ s behind`, runner.requireExit(exitSuccess, "status").stdout)
+		break
+	}
+}
+
 func TestRevocationEndsAFeed(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)

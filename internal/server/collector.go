@@ -90,6 +90,9 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		float64(sample.retention.OverdueShardCount))
 	emit(prometheus.CounterValue, "retention_purges_total", "Purges that retention policies made.", float64(sample.retention.PurgeCount))
 	emitGauge("seals", "Sealed spans in the shards that this node leads.", float64(sample.sealCount))
+	emitGauge("feeds", "Change feeds that this node serves.", float64(status.FeedCount))
+	emitGauge("feed_resolved_lag_seconds", "The age of the oldest resolved timestamp of this node's feeds.",
+		time.Duration(status.FeedLagNanoseconds).Seconds())
 	if repository := sample.backup.Repository; repository != nil {
 		ledgerTimestamp := max(hlc.Timestamp(repository.LedgerTimestamp), hlc.Timestamp(sample.backup.AttachedTimestamp))
 		emitGauge("backup_age_seconds", "The age of the newest time that can be restored for all keys.",
@@ -168,7 +171,7 @@ func (server *Server) listStats() map[string]any {
 		"loop": server.Loop.GetStats(), "transport": server.Network.GetStats(), "rpc": node.Endpoint.GetStats(),
 		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
 		"directory": node.Directory.GetStats(), "purge": node.Purges.GetStats(), "merge": node.Directory.Merges.GetStats(),
-		"backup": node.Backups.GetStats(),
+		"backup": node.Backups.GetStats(), "feed": node.Feeds.GetStats(),
 	}
 }
 

@@ -238,6 +238,8 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 // DescribeReplicas returns the fields of the node's status that only the loop can read.
 func (server *Server) DescribeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.IsStopping.Load() && server.Node.Directory.CheckReadiness() == nil}
+	feeds := server.Node.Feeds.GetStats()
+	status.FeedCount, status.FeedLagNanoseconds = uint32(feeds.ActiveCount), uint64(feeds.Lag)
 	restrictions := server.Node.Liveness.GetRestrictions(server.GetIdentity().NodeID)
 	if server.Node.Liveness.GetStats().ClockOffset.Abs() > server.Clock.GetMaxOffset() { // A node without replicas has only an estimate.
 		restrictions |= liveness.RestrictionClockOffset

@@ -63,6 +63,7 @@ type consoleState struct {
 	HotShards             []consoleShard   `json:"hot_shards"`
 	Points                []chartPoint     `json:"points"`
 	BackupAge             string           `json:"backup_age"`
+	Feeds                 string           `json:"feeds"`
 	Warnings              []string         `json:"warnings"`
 	// HasCurrentPoint is false if the last of Points is from before a time in which nobody watched.
 	HasCurrentPoint bool `json:"has_current_point"`
@@ -182,7 +183,7 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
 		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount,
 		PutRefusingCount: cluster.PutRefusingShardCount, Warnings: cluster.Warnings, HasCurrentPoint: previous != nil,
-		BackupAge: cluster.DescribeBackupAge()}
+		BackupAge: cluster.DescribeBackupAge(), Feeds: cluster.DescribeFeeds()}
 	if !cluster.Directory.IsAvailable {
 		state.DirectoryProblem = cluster.Directory.Explanation
 	}

@@ -188,6 +188,7 @@ function renderSummary(state) {
     [answering.length < state.nodes.length ? "Stored, nodes that answer" : "Stored, all replicas", formatBytes(sumField("stored_bytes"))],
     ["CPU cores in use", answering.some((node) => node.core_count === null) ? UNKNOWN : sumField("core_count").toFixed(2)],
     ...(state.backup_age ? [["Backups", state.backup_age]] : []),
+    ...(state.feeds ? [["Feeds", state.feeds]] : []),
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)))));
 }
 
