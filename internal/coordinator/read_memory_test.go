@@ -37,7 +37,14 @@ func TestUnfinishedMultiGetsHoldAShareOfTheMemory(t *testing.T) {
 	// A page ends after one such row, so each call holds its first while it reads the second.
 	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("a"), []byte("b")}}}
 	leader, _ := cluster.findLeader("a")
-	cluster.requireSuccess(leader, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("absent")}}}) // The read window opens.
+	openReadWindow := func() {
+		for range 100 {
+			cluster.requireSuccess(leader, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("absent")}}})
+		}
+	}
+	openReadWindow()
+	require.Zero(t, cluster.countRefusals(leader, request, 3))
+	openReadWindow()
 	require.Positive(t, cluster.countRefusals(leader, request, 12))
 	require.Zero(t, cluster.countRefusals(leader, request, 12), "after large results, the calls wait instead")
 }
