@@ -36,6 +36,9 @@ A put reads no policy, so the first difference is noise. Storing the million ove
 The first search copied an `lsm.View` and filtered its tables. The view embeds a pointer to the shared version, so that removed the tables from
 every reader. The checker reported lost rows at seed 7.
 
+A recovery can lose an exemption in some shards. The policy around it then removed those rows before an operator could repeat the change, and a merge
+dropped the exemption from the next shard too. Policies now wait for `recover finish`, and shards that disagree about a policy do not merge.
+
 ## Open
 
 - A step of most clocks is delayed only by a process that has seen it.

@@ -180,7 +180,7 @@ func (service *Service) handleLeaderRequest(_ identity.NodeID, request *mergepb.
 	case request.Offer != nil:
 		service.handleOffer(local, request.Offer, fail)
 	case request.CheckSource != nil:
-		finish(service.checkSource(local, request.CheckSource))
+		finish(service.checkSource(local, request))
 	case request.Read != nil:
 		service.readSource(local, request.Read, finish)
 	case request.Release != nil:

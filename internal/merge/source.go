@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,9 +26,10 @@ const (
 	gcPauseDuration = 2 * time.Second
 )
 
-// checkSource fails unless the shard of leader could merge into a target with policy.
-func (service *Service) checkSource(leader *replica.Replica, policy *shardpb.GCPolicy) *mergepb.Response {
-	failure := cmp.Or(service.checkShard(leader), comparePolicies(leader.GetState(), policy), checkMetadataSize(leader))
+// checkSource fails unless the shard of leader could merge into the target that request describes.
+func (service *Service) checkSource(leader *replica.Replica, request *mergepb.LeaderRequest) *mergepb.Response {
+	failure := cmp.Or(service.checkShard(leader), comparePolicies(leader.GetState(), request.CheckSource),
+		compareRetention(leader.GetState(), request.RetentionPolicyIds), checkMetadataSize(leader))
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
 	}
@@ -39,6 +41,16 @@ func comparePolicies(source *shard.State, targetPolicy *shardpb.GCPolicy) *pb.Er
 		return nil
 	}
 	return newRefusal("shard %d and the previous one have different holds, load jobs or histories", source.Descriptor.Id)
+}
+
+// compareRetention fails while a change of retention has reached only one of the two shards, which a recovery can make permanent.
+func compareRetention(source *shard.State, targetIDs []string) *pb.Error {
+	sourceIDs := source.Retention.ListIDsAcross(source.Descriptor.Start)
+	if slices.Equal(sourceIDs, targetIDs) {
+		return nil
+	}
+	return newRefusal("shard %d and the previous one have different retention policies at their bound, %v and %v; if this persists, set them again",
+		source.Descriptor.Id, sourceIDs, targetIDs)
 }
 
 func checkMetadataSize(leader *replica.Replica) *pb.Error {

@@ -138,7 +138,10 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 	}
 	// The entry keeps the shard from becoming a source meanwhile.
 	added := service.addTarget(leader)
-	request := &mergepb.LeaderRequest{IsSystem: leader.GetShardID().IsSystem(), Key: offer.Start, CheckSource: state.GetOwnGCPolicy()}
+	request := &mergepb.LeaderRequest{
+		IsSystem: leader.GetShardID().IsSystem(), Key: offer.Start,
+		CheckSource: state.GetOwnGCPolicy(), RetentionPolicyIds: state.Retention.ListIDsAcross(offer.Start),
+	}
 	service.callLeader(request, func(response *mergepb.Response) {
 		failure, source := response.Error, response.Route.GetShard()
 		if failure == nil && (added.isStopped() || source.GetId() != offer.ShardId) {
@@ -240,12 +243,14 @@ func (target *target) finishMerge(finish *shardpb.MergeStep) {
 		target.repeatStep(func() { target.finishMerge(finish) }, drainDuration, newConflict("the target has an unresolved write"))
 		return
 	}
-	source, err := shard.ReadCheckpointState(finish.SourceMetadata)
+	source, _, err := shard.ReadFrozenState(finish.SourceMetadata)
 	if err != nil {
 		target.abandonMerge(newRefusal("%v", err))
 		return
 	}
-	if failure := comparePolicies(source, target.leader.GetState().GetOwnGCPolicy()); failure != nil {
+	state := target.leader.GetState()
+	policyIDs := state.Retention.ListIDsAcross(source.Descriptor.Start)
+	if failure := cmp.Or(comparePolicies(source, state.GetOwnGCPolicy()), compareRetention(source, policyIDs)); failure != nil {
 		target.abandonMerge(failure)
 		return
 	}

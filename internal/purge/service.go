@@ -90,7 +90,7 @@ func New(options Options) *Service {
 	}
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
-		Coordinator: options.Coordinator, Logger: options.Logger,
+		Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: options.Directory.IsRecoveryUnfinished,
 	})
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,

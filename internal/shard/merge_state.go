@@ -36,21 +36,30 @@ func (machine *Machine) EstimateMetadataBytes() int64 {
 	return byteCount
 }
 
-// addSourceMetadata adds the state of a frozen source to merged and to the machine's results.
-func (machine *Machine) addSourceMetadata(merged *State, metadata []byte) error {
+// ReadFrozenState returns the state in a result of ExportFrozenMetadata, with its SpanRules, and the decoded metadata.
+func ReadFrozenState(metadata []byte) (*State, *shardpb.Metadata, error) {
 	decoded, err := DecodeMetadata(metadata)
 	if err != nil {
-		return fmt.Errorf("read the source of a merge: %w", err)
+		return nil, nil, fmt.Errorf("read the source of a merge: %w", err)
 	}
 	source := importState(decoded)
+	rules, err := importSpanRules(nil, decoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the seals and policies of shard %d: %w", source.Descriptor.Id, err)
+	}
+	source.SpanRules = rules.clipRules(source.Descriptor.GetKeySpan())
+	return source, decoded, nil
+}
+
+// addSourceMetadata adds the state of a frozen source to merged and to the machine's results.
+func (machine *Machine) addSourceMetadata(merged *State, metadata []byte) error {
+	source, decoded, err := ReadFrozenState(metadata)
+	if err != nil {
+		return err
+	}
 	if source.HasUnresolvedWrites() || len(source.Receipts)+len(source.PendingSplits) > 0 {
 		return fmt.Errorf("shard %d is the source of a merge, but has an unresolved write, a receipt or a pending split", source.Descriptor.Id)
 	}
-	rules, err := importSpanRules(nil, decoded)
-	if err != nil {
-		return fmt.Errorf("read the seals and policies of shard %d: %w", source.Descriptor.Id, err)
-	}
-	source.SpanRules = rules.clipRules(source.Descriptor.GetKeySpan())
 	merged.addSourceState(source)
 	machine.results.addSourceResults(decoded)
 	machine.results.clearValueHashes(merged.GCThreshold)

@@ -89,9 +89,11 @@ type LeaderRequest struct {
 	// Return the source's next versions.
 	Read *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
 	// Unfreeze the source of a merge whose cancellation is committed, and keep a delayed request from freezing it.
-	Release       *shardpb.Merge `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release *shardpb.Merge `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
+	// With check_source: the IDs of the target's retention policies that have keys on both sides of key.
+	RetentionPolicyIds []string `protobuf:"bytes,8,rep,name=retention_policy_ids,json=retentionPolicyIds,proto3" json:"retention_policy_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LeaderRequest) Reset() {
@@ -169,6 +171,13 @@ func (x *LeaderRequest) GetRead() *Read {
 func (x *LeaderRequest) GetRelease() *shardpb.Merge {
 	if x != nil {
 		return x.Release
+	}
+	return nil
+}
+
+func (x *LeaderRequest) GetRetentionPolicyIds() []string {
+	if x != nil {
+		return x.RetentionPolicyIds
 	}
 	return nil
 }
@@ -553,7 +562,7 @@ var File_internal_merge_mergepb_merge_proto protoreflect.FileDescriptor
 
 const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xae\x02\n" +
+	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xe0\x02\n" +
 	"\rLeaderRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -562,7 +571,8 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\v2\x18.tidemark.merge.v1.OfferR\x05offer\x12>\n" +
 	"\fcheck_source\x18\x05 \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\vcheckSource\x12+\n" +
 	"\x04read\x18\x06 \x01(\v2\x17.tidemark.merge.v1.ReadR\x04read\x122\n" +
-	"\arelease\x18\a \x01(\v2\x18.tidemark.shard.v1.MergeR\arelease\"\xa4\x01\n" +
+	"\arelease\x18\a \x01(\v2\x18.tidemark.shard.v1.MergeR\arelease\x120\n" +
+	"\x14retention_policy_ids\x18\b \x03(\tR\x12retentionPolicyIds\"\xa4\x01\n" +
 	"\x05Offer\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.tidemark.merge.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x14\n" +

@@ -36,6 +36,8 @@ type EnforcerOptions struct {
 	Store       *store.Store
 	Coordinator *coordinator.Coordinator
 	Logger      *slog.Logger
+	// IsRecoveryUnfinished suspends the deletes, because a recovery can lose a change that lengthened a retention.
+	IsRecoveryUnfinished func() bool
 }
 
 // Stats describes the policies of the shards that a node leads.
@@ -173,7 +175,8 @@ func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, now, period time.Durati
 
 // startStep continues the search with the earliest deadline.
 func (enforcer *Enforcer) startStep() {
-	if enforcer.isSearching || enforcer.activeCount == maxActivePassCount || !enforcer.options.Clock.HasReference() {
+	if enforcer.isSearching || enforcer.activeCount == maxActivePassCount || !enforcer.options.Clock.HasReference() ||
+		enforcer.options.IsRecoveryUnfinished() {
 		return
 	}
 	var chosen *pass

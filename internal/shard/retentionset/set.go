@@ -175,6 +175,16 @@ func (set *Set) ClipTo(span keyspan.Span) *Set {
 	return newSet(blocks)
 }
 
+// ListIDsAcross returns the IDs of the policies that have keys on both sides of boundary, the outermost first.
+func (set *Set) ListIDsAcross(boundary []byte) (policyIDs []string) {
+	for policy := range set.ListPolicies(keyspan.FromKey(boundary)) {
+		if bytes.Compare(policy.Start, boundary) < 0 {
+			policyIDs = append(policyIDs, policy.GetID())
+		}
+	}
+	return policyIDs
+}
+
 // AppendSet returns the union with the set of the next shard, which starts at boundary. Both have the policies that cross that key.
 func (set *Set) AppendSet(next *Set, boundary []byte) *Set {
 	blocks := slices.Clone(set.getBlocks())
