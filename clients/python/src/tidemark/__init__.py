@@ -21,6 +21,7 @@ from tidemark._errors import (
     TwoSuccessorsError,
     UnavailableError,
 )
+from tidemark._feed import DeleteEvent, DeleteRangeEvent, Event, PutEvent, ResolvedEvent
 from tidemark._seals import Seal
 from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
 from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, PURGE_STATE_UNDONE, Purge
@@ -36,7 +37,10 @@ __all__ = [
     "ClosedError",
     "ClusterReplacedError",
     "CutoffTimeoutError",
+    "DeleteEvent",
+    "DeleteRangeEvent",
     "DiskFullError",
+    "Event",
     "InvalidArgumentError",
     "Key",
     "MultiGetResult",
@@ -47,6 +51,8 @@ __all__ = [
     "PermissionDeniedError",
     "PreconditionFailedError",
     "Purge",
+    "PutEvent",
+    "ResolvedEvent",
     "Row",
     "Seal",
     "SealedError",

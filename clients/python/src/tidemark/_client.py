@@ -4,7 +4,7 @@ import copy
 import math
 import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from types import EllipsisType
@@ -31,6 +31,7 @@ from tidemark._errors import (
     UnavailableError,
     UnfinishedChangeError,
 )
+from tidemark._feed import Event, read_events
 from tidemark._retry import AttemptError, Retry, Sequencer
 from tidemark._seals import Seal, join_seals
 from tidemark._types import (
@@ -51,7 +52,7 @@ from tidemark._types import (
     encode_span,
     encode_timestamp,
 )
-from tidemark.proto import kv_pb2, purges_pb2
+from tidemark.proto import feed_pb2, kv_pb2, purges_pb2
 
 _MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
@@ -335,6 +336,34 @@ class Client:
                 page = read_page(page.remaining_span, remaining_count, page.read_timestamp)
 
         return iterate_rows(read_page(span, remaining_count, read_timestamp), remaining_count)
+
+    def watch(
+        self,
+        span: Span,
+        *,
+        from_timestamp: int | datetime | None = None,
+        until_timestamp: int | datetime | None = None,
+        cluster_id: int | None = None,
+    ) -> Generator[Event, None, None]:
+        """Yield the changes of span above from_timestamp, by default now. The first event resolves that timestamp.
+
+        The feed outlasts outages, and may then repeat the events above the last resolved timestamp.
+        After BelowGCThresholdError or ClusterReplacedError, discard the copy. cluster_id is that of the event which resolved the start.
+        """
+        binding = self._connection.binding
+        if cluster_id not in (None, binding.cluster_id):
+            raise ClusterReplacedError(f"the feed began on cluster {cluster_id}, and this is cluster {binding.cluster_id}")
+        request = feed_pb2.WatchRequest(
+            span=encode_span(span),
+            from_timestamp=_encode_optional_timestamp("from_timestamp", from_timestamp),
+            until_timestamp=_encode_optional_timestamp("until_timestamp", until_timestamp),
+        )
+        return read_events(self._connection, request, Retry(self._timeout, binding))
+
+    def list_partitions(self, span: Span, count: int) -> list[Span]:
+        """Divide span into at most count subspans of similar load, for one feed each."""
+        request = feed_pb2.ListPartitionsRequest(span=encode_span(span), count=check_positive_integer("count", count, 31))
+        return list(map(decode_span, self._read_message("Feed/ListPartitions", request, feed_pb2.ListPartitionsResponse).partitions))
 
     def get_purge(self, purge_id: str) -> purges_pb2.Purge:
         """Return the receipt of WriteResult.purge_id, or raise NotFoundError."""

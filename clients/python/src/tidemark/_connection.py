@@ -73,6 +73,16 @@ def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptE
     return AttemptError(_STATUS_CODES.get(error.code(), kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN), f"{address}: {error.details()}")
 
 
+def _receive_response(call: grpc.Call, timeout: float) -> bytes | None:
+    """Return the next message of a streaming call, or None at its end. Cancel the call after timeout."""
+    timer = threading.Timer(timeout, call.cancel)
+    timer.start()
+    try:
+        return next(call, None)
+    finally:
+        timer.cancel()
+
+
 class Connection:
     """Sends calls to one endpoint until an attempt fails there. Thread-safe."""
 
@@ -211,6 +221,34 @@ class Connection:
             needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
             if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
+
+    def read_stream(
+        self, method: str, request: Message, response_type: type[Response], silence_timeout: float, binding: Binding
+    ) -> Generator[Response, None, None]:
+        """Yield the responses of one call. Raise AttemptError if it fails, or if a response takes over silence_timeout."""
+        self.check_open()
+        binding.check_current()
+        index = self._preferred_index
+        endpoint = self._endpoints[index]
+        try:
+            call = endpoint.get_streaming_method(method)(request.SerializeToString(), metadata=_make_metadata(binding.cluster_id))
+        except ValueError as error:
+            failure = self._describe_unsent_attempt(endpoint, error)
+        else:
+            try:
+                while (encoded := _receive_response(call, silence_timeout)) is not None:
+                    binding.check_current()
+                    yield response_type.FromString(encoded)
+            except grpc.RpcError as error:
+                failure = _decode_failure(endpoint, error)
+            else:
+                return
+            finally:
+                call.cancel()
+        self.check_open()
+        self._check_for_successor(binding, index, failure, silence_timeout)
+        self._preferred_index = (index + 1) % len(self._endpoints)
+        raise failure
 
     def _find_responsive_endpoint(self, retry: Retry) -> int:
         """Return the index of the first endpoint that answers a probe. A probe stays open while the next endpoints get theirs."""

@@ -143,9 +143,16 @@ class Endpoint:
 
     def get_method(self, method: str) -> grpc.UnaryUnaryMultiCallable:
         """Return the callable of method. It, like this call, raises ValueError if there is no open channel."""
+        return self._get_channel().unary_unary(f"/tidemark.v1.{method}")
+
+    def get_streaming_method(self, method: str) -> grpc.UnaryStreamMultiCallable:
+        """Like get_method, for a method with a stream of responses."""
+        return self._get_channel().unary_stream(f"/tidemark.v1.{method}")
+
+    def _get_channel(self) -> grpc.Channel:
         if (channel := self._channel) is None:
             raise ValueError(self._check_failure)
-        return channel.unary_unary(f"/tidemark.v1.{method}")
+        return channel
 
     def start_certificate_check(self) -> None:
         """Learn the server's certificate in the background. A failed connection may mean that it was replaced."""

@@ -5,7 +5,6 @@ from collections.abc import Generator
 from contextlib import closing
 from dataclasses import dataclass
 
-from tidemark._binding import Binding
 from tidemark._connection import Connection
 from tidemark._retry import AttemptError, Retry
 from tidemark._types import Span, decode_span
@@ -60,9 +59,9 @@ def _decode_change(change: feed_pb2.Change) -> Event:
     return PutEvent(change.timestamp, change.key, change.value, change.origin)
 
 
-def read_events(connection: Connection, request: feed_pb2.WatchRequest, binding: Binding) -> Generator[Event, None, None]:
-    """Yield the events of request, which this advances. After a failure, continue from the last resolved timestamp."""
-    retry, resolved = Retry(math.inf, binding), 0
+def read_events(connection: Connection, request: feed_pb2.WatchRequest, retry: Retry) -> Generator[Event, None, None]:
+    """Yield the events of request, which this advances to the last resolved timestamp. retry limits only the start."""
+    binding, resolved = retry.binding, 0
     while True:
         try:
             with closing(connection.read_stream("Feed/Watch", request, feed_pb2.WatchResponse, _SILENCE_SECONDS, binding)) as responses:
