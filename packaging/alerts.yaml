@@ -86,6 +86,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A restore would lose {{ $value }} s of writes; 'tidemark status' names the lagging spans."
+      - alert: TidemarkFeedLagging
+        expr: max by (job) (tidemark_feed_resolved_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A change feed is {{ $value }} s behind."
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

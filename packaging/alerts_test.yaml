@@ -61,3 +61,11 @@ tests:
       - expr: count by (job) (ALERTS{alertname=~"TidemarkBackup.*",alertstate="firing"})
         eval_time: 9m
         exp_samples: [{labels: '{job="scheduled"}', value: 2}]
+  - name: a lagging feed moves to another node
+    input_series:
+      - {series: 'tidemark_feed_resolved_lag_seconds{job="tidemark",instance="a"}', values: 90x3 0x4}
+      - {series: 'tidemark_feed_resolved_lag_seconds{job="tidemark",instance="b"}', values: 0x3 90x4}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TidemarkFeedLagging",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: "{}", value: 1}]
