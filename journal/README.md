@@ -35,6 +35,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Seals](seals.md)
 - [Retention policies](retention.md)
 - [Backups that honour purges](backups.md)
+- [Change files](change-files.md)
+- [The change feed](watch.md)
 - [Fences against delayed changes](fences.md)
 - [Required fences and claims](required-fences-and-claims.md)
 - [Receipts of point deletes](receipts-of-point-deletes.md)
