@@ -62,6 +62,7 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: '{job="scheduled"}', value: 2}]
   - name: a lagging feed moves to another node
+    interval: 1m
     input_series:
       - {series: 'tidemark_feed_resolved_lag_seconds{job="tidemark",instance="a"}', values: 90x3 0x4}
       - {series: 'tidemark_feed_resolved_lag_seconds{job="tidemark",instance="b"}', values: 0x3 90x4}
