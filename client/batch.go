@@ -11,11 +11,11 @@ import (
 // is empty. It refers to the given slices until Write or WriteAsync returns. Write reports an
 // invalid batch. A Batch is not safe for concurrent use.
 type Batch struct {
-	mutations    []*pb.Mutation
-	rangeDeletes []*pb.Span
-	cutoff       Timestamp
-	precondition *pb.Precondition
-	purge        *pb.PurgeOptions
+	mutations     []*pb.Mutation
+	rangeDeletes  []*pb.Span
+	cutoff        Timestamp
+	preconditions []*pb.Precondition
+	purge         *pb.PurgeOptions
 	// misuse is a mistake that the request cannot express.
 	misuse *pb.Error
 }
@@ -54,18 +54,17 @@ func (batch *Batch) SetRetention(retention time.Duration) {
 }
 
 // RequireTimestamp applies the batch only if the visible version of key has the given timestamp.
-// Write refuses a zero timestamp. A batch has at most one precondition.
+// Write refuses a zero timestamp. A batch has up to 100 preconditions, on any shards.
 func (batch *Batch) RequireTimestamp(key []byte, timestamp Timestamp) {
 	if timestamp == 0 {
 		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the required timestamp is 0; use RequireAbsent for a key without a row")
 	}
-	batch.setPrecondition(&pb.Precondition{Key: key, IfTimestamp: uint64(timestamp)})
+	batch.preconditions = append(batch.preconditions, &pb.Precondition{Key: key, IfTimestamp: uint64(timestamp)})
 }
 
-// RequireAbsent applies the batch only if key has no visible version. A batch has at most one
-// precondition.
+// RequireAbsent applies the batch only if key has no visible version.
 func (batch *Batch) RequireAbsent(key []byte) {
-	batch.setPrecondition(&pb.Precondition{Key: key, IfAbsent: true})
+	batch.preconditions = append(batch.preconditions, &pb.Precondition{Key: key, IfAbsent: true})
 }
 
 // SetPurgeName names a batch that has range deletes or point deletes. Its receipt covers both, and a later write with
@@ -94,14 +93,15 @@ func (batch *Batch) addMutation(key, value []byte, isDelete bool) {
 		batch.mutations[index] = &pb.Mutation{}
 	}
 	mutation := batch.mutations[index]
-	mutation.Key, mutation.Value, mutation.Delete = key, value, isDelete
+	mutation.Key, mutation.Value, mutation.Delete, mutation.Computation = key, value, isDelete, nil
 }
 
-func (batch *Batch) setPrecondition(precondition *pb.Precondition) {
-	if batch.precondition != nil {
-		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "batch has 2 preconditions, above the limit of 1")
+// getPreconditions returns the fields of a request. Every cluster version has the first.
+func (batch *Batch) getPreconditions() (*pb.Precondition, []*pb.Precondition) {
+	if len(batch.preconditions) == 1 {
+		return batch.preconditions[0], nil
 	}
-	batch.precondition = precondition
+	return nil, batch.preconditions
 }
 
 func (batch *Batch) getPurge() *pb.PurgeOptions {

@@ -210,6 +210,7 @@ func (call *call) handleResponse(response *pb.Response) {
 		}
 		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
 		call.handleFailure(&pb.Error{
+			PreconditionIndex: failure.PreconditionIndex, AddPosition: failure.AddPosition,
 			Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp,
 			HasBacklog: failure.HasBacklog, IsRateLimited: failure.IsRateLimited,
 		})

@@ -66,7 +66,10 @@ type Error struct {
 	// Timestamp is the threshold for ErrBelowGCThreshold. For ErrPreconditionFailed it is the
 	// timestamp of the key's visible version, or zero if the key is absent.
 	Timestamp Timestamp
-	cause     error
+	// For ErrPreconditionFailed, PreconditionIndex counts the batch's preconditions before a failed one. If an add has failed
+	// instead, AddPosition is its position among the puts, deletes and adds, from 1.
+	PreconditionIndex, AddPosition int
+	cause                          error
 }
 
 // Error returns the message, after the cause that ended the retries.
@@ -88,7 +91,10 @@ func newError(code pb.ErrorCode, format string, arguments ...any) *Error {
 }
 
 func convertError(failure *pb.Error, cause error) *Error {
-	return &Error{Code: failure.Code, Message: failure.Message, Timestamp: Timestamp(failure.Timestamp), cause: cause}
+	return &Error{
+		Code: failure.Code, Message: failure.Message, Timestamp: Timestamp(failure.Timestamp), cause: cause,
+		PreconditionIndex: int(failure.PreconditionIndex), AddPosition: int(failure.AddPosition),
+	}
 }
 
 // isDenied reports whether a gRPC error refuses the caller's identity.

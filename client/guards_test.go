@@ -85,7 +85,7 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	}
 	samples[reflect.TypeFor[[]Span]()], samples[reflect.TypeFor[time.Duration]()] = span, time.Hour
 	samples[reflect.TypeFor[int]()] = 1
-	samples[reflect.TypeFor[time.Duration]()] = time.Hour
+	client.hasExtendedWrites.Store(true)
 	samples[reflect.TypeFor[[]Row]()] = []Row{{Key: []byte("key")}}
 	samples[reflect.TypeFor[LoadOptions]()] = LoadOptions{AsOf: Timestamp(testTimestamp)}
 	arguments := []reflect.Value{reflect.ValueOf(client), reflect.ValueOf(ctx)}
@@ -109,11 +109,6 @@ func invokeMethod(ctx context.Context, client *Client, method reflect.Method) er
 	}
 	if events, isFeed := results[0].Interface().(iter.Seq2[Event, error]); isFeed {
 		for _, err := range events {
-			return err
-		}
-	}
-	if policies, isListing := results[0].Interface().(iter.Seq2[RetentionPolicy, error]); isListing {
-		for _, err := range policies {
 			return err
 		}
 	}

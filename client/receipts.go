@@ -50,7 +50,12 @@ func (client *Client) CheckPurge(ctx context.Context, batch *Batch) (*pb.CheckPu
 	}
 	request := &pb.CheckPurgeRequest{Spans: batch.rangeDeletes, Cutoff: uint64(batch.cutoff), Purge: proto.CloneOf(batch.purge)}
 	if request.Purge.GetName() != "" {
-		request.Mutations, request.Precondition = batch.mutations, batch.precondition
+		write := &pb.WriteRequest{Mutations: batch.mutations, RangeDeletes: batch.rangeDeletes, Purge: batch.purge}
+		write.Precondition, write.Preconditions = batch.getPreconditions()
+		if write.IsExtended() {
+			return nil, convertError(write.Validate(), nil)
+		}
+		request.Mutations, request.Precondition = write.Mutations, write.Precondition
 	}
 	if failure := pb.ValidateStrings(request); failure != nil {
 		return nil, convertError(failure, nil)

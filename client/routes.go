@@ -143,6 +143,9 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 		return failure
 	}
 	current.ancestry = recipient.ReadAncestry(response)
+	if pb.CheckExtendedWrites(response.ClusterVersion) == nil {
+		client.hasExtendedWrites.Store(true)
+	}
 	addresses := map[identity.NodeID]string{}
 	cursor := &routeCursor{encoded: slices.Clone(response.Cursor)} // The caller of GetRoutes owns response.
 	for _, node := range response.Nodes {

@@ -74,13 +74,15 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		Mutations:    batch.mutations,
 		RangeDeletes: batch.rangeDeletes,
 		Cutoff:       uint64(batch.cutoff),
-		Precondition: batch.precondition,
 		Purge:        batch.purge,
 	}
+	write.Precondition, write.Preconditions = batch.getPreconditions()
 	if batch.misuse != nil {
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
+	// A node of the previous release would ignore the new fields.
+	needsVersion := !client.hasExtendedWrites.Load() && write.IsExtended()
 	if len(write.RangeDeletes) > 0 || write.Purge != nil {
 		ctx, done = client.BindContext(ctx), omitReplacedCutoff(done)
 	}
@@ -106,6 +108,7 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		// The caller may reuse its batch. Passing write itself would move every put's request to the heap.
 		client.writeWithSeal(ctx, proto.CloneOf(&pb.WriteRequest{
 			Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Cutoff: write.Cutoff, Precondition: write.Precondition, Purge: write.Purge,
+			Preconditions: write.Preconditions,
 		}), done)
 		return
 	}
@@ -125,6 +128,28 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 	if write.Purge.GetClaimsOnly() {
 		call.addWriteAfterClaim()
 	}
+	if needsVersion {
+		go call.sendIfSupported(purge)
+	} else {
+		call.sendWrite(purge)
+	}
+}
+
+// sendIfSupported is sendWrite for a write that needs version.ExtendedWrites.
+func (call *call) sendIfSupported(purge *pendingPurge) {
+	routes, err := call.client.GetRoutes(call.ctx)
+	if refusal := pb.CheckExtendedWrites(routes.GetClusterVersion()); err == nil && refusal != nil {
+		err = convertError(refusal, nil)
+	}
+	if err != nil {
+		call.finish(nil, err)
+	} else {
+		call.sendWrite(purge)
+	}
+}
+
+// sendWrite first waits for the cutoff of purge, unless that is nil.
+func (call *call) sendWrite(purge *pendingPurge) {
 	if purge == nil {
 		call.dispatch()
 		return

@@ -389,10 +389,12 @@ func (x *Fence) GetRolesSequence() uint64 {
 
 // Mutation puts or deletes one key.
 type Mutation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Delete        bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	// It needs cluster version 3. Nodes of earlier releases ignore it, so check GetRoutesResponse.cluster_version first.
+	Computation   *Computation `protobuf:"bytes,4,opt,name=computation,proto3" json:"computation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,140 @@ func (x *Mutation) GetDelete() bool {
 	return false
 }
 
+func (x *Mutation) GetComputation() *Computation {
+	if x != nil {
+		return x.Computation
+	}
+	return nil
+}
+
+// Computation makes a put depend on its commit. It has add, or one or both offsets.
+type Computation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The eight bytes at this offset, all 0xFF, become the big-endian commit timestamp. The write is routed by the unchanged key.
+	KeyTimestampOffset   *uint32 `protobuf:"varint,1,opt,name=key_timestamp_offset,json=keyTimestampOffset,proto3,oneof" json:"key_timestamp_offset,omitempty"`
+	ValueTimestampOffset *uint32 `protobuf:"varint,2,opt,name=value_timestamp_offset,json=valueTimestampOffset,proto3,oneof" json:"value_timestamp_offset,omitempty"`
+	// Adds to the key's counter, which starts at zero. The mutation has no value. The stored value has 16 big-endian bytes:
+	// the signed total, and the commit timestamp of the add that found the key absent.
+	Add           *int64 `protobuf:"zigzag64,3,opt,name=add,proto3,oneof" json:"add,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Computation) Reset() {
+	*x = Computation{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Computation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Computation) ProtoMessage() {}
+
+func (x *Computation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Computation.ProtoReflect.Descriptor instead.
+func (*Computation) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Computation) GetKeyTimestampOffset() uint32 {
+	if x != nil && x.KeyTimestampOffset != nil {
+		return *x.KeyTimestampOffset
+	}
+	return 0
+}
+
+func (x *Computation) GetValueTimestampOffset() uint32 {
+	if x != nil && x.ValueTimestampOffset != nil {
+		return *x.ValueTimestampOffset
+	}
+	return 0
+}
+
+func (x *Computation) GetAdd() int64 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
+// CommitPlan is what the home shard has fixed about a write with preconditions or a computation.
+type CommitPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit timestamp is at least this, or exactly this with is_exact.
+	MinTimestamp uint64 `protobuf:"fixed64,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	IsExact      bool   `protobuf:"varint,2,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	// The write crosses shards, and its preconditions and adds are read before the decision.
+	IsVerified    bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitPlan) Reset() {
+	*x = CommitPlan{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitPlan) ProtoMessage() {}
+
+func (x *CommitPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitPlan.ProtoReflect.Descriptor instead.
+func (*CommitPlan) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitPlan) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
+}
+
+func (x *CommitPlan) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
+	}
+	return false
+}
+
 // Precondition is evaluated on one key at the write's commit timestamp. Set if_timestamp or if_absent.
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -465,7 +601,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +613,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +626,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Precondition) GetKey() []byte {
@@ -551,7 +687,7 @@ type PurgeMatch struct {
 
 func (x *PurgeMatch) Reset() {
 	*x = PurgeMatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +699,7 @@ func (x *PurgeMatch) String() string {
 func (*PurgeMatch) ProtoMessage() {}
 
 func (x *PurgeMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +712,7 @@ func (x *PurgeMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeMatch.ProtoReflect.Descriptor instead.
 func (*PurgeMatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PurgeMatch) GetVersionTimestamp() uint64 {
@@ -643,14 +779,18 @@ type WriteRequest struct {
 	// A value that is ahead of both the clocks and the cluster's timestamps gets INVALID_ARGUMENT. A retry may change it.
 	AfterTimestamp uint64 `protobuf:"fixed64,9,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
 	// Only nodes set it, to serve Purges.CreateSeal and Purges.RemoveSeal. The write then has no other operation.
-	SealChange    *SealChange `protobuf:"bytes,16,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
+	SealChange *SealChange `protobuf:"bytes,16,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
+	// Up to 100, on any shards, in place of precondition. All must hold. They need cluster version 3, like Mutation.computation.
+	Preconditions []*Precondition `protobuf:"bytes,10,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
+	// Only nodes set it.
+	Plan          *CommitPlan `protobuf:"bytes,11,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +802,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +815,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteRequest) GetId() *RequestId {
@@ -748,6 +888,20 @@ func (x *WriteRequest) GetSealChange() *SealChange {
 	return nil
 }
 
+func (x *WriteRequest) GetPreconditions() []*Precondition {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetPlan() *CommitPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
 // SealChange seals or unseals a span, and changes no row.
 type SealChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -765,7 +919,7 @@ type SealChange struct {
 
 func (x *SealChange) Reset() {
 	*x = SealChange{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +931,7 @@ func (x *SealChange) String() string {
 func (*SealChange) ProtoMessage() {}
 
 func (x *SealChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +944,7 @@ func (x *SealChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealChange.ProtoReflect.Descriptor instead.
 func (*SealChange) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealChange) GetSpan() *Span {
@@ -843,7 +997,7 @@ type RetentionChange struct {
 
 func (x *RetentionChange) Reset() {
 	*x = RetentionChange{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1009,7 @@ func (x *RetentionChange) String() string {
 func (*RetentionChange) ProtoMessage() {}
 
 func (x *RetentionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1022,7 @@ func (x *RetentionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionChange.ProtoReflect.Descriptor instead.
 func (*RetentionChange) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionChange) GetSpan() *Span {
@@ -940,7 +1094,7 @@ type PurgeOptions struct {
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1106,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1119,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PurgeOptions) GetName() string {
@@ -1095,7 +1249,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1261,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1274,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
@@ -1163,7 +1317,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1329,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1342,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1225,7 +1379,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1391,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1404,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1285,7 +1439,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1451,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1464,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -1341,7 +1495,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1507,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1520,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MultiGetRequest) GetKeys() [][]byte {
@@ -1401,7 +1555,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1567,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1580,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MultiGetResponse) GetRows() []*Row {
@@ -1452,7 +1606,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1618,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1631,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1498,7 +1652,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1664,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1677,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1565,7 +1719,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1731,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1744,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1670,7 +1824,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1836,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1849,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1740,7 +1894,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1906,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1919,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1807,7 +1961,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1973,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1986,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1858,7 +2012,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2024,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2037,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1917,7 +2071,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2083,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2096,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2032,7 +2186,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2198,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2211,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2126,7 +2280,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2292,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2305,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -2171,7 +2325,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2337,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2350,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -2215,7 +2369,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2381,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2394,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2261,7 +2415,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2427,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2440,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2316,13 +2470,17 @@ type Error struct {
 	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	// OVERLOADED: set if the rate limit of a span refused the request, and the node has capacity for others.
 	IsRateLimited bool `protobuf:"varint,6,opt,name=is_rate_limited,json=isRateLimited,proto3" json:"is_rate_limited,omitempty"`
+	// PRECONDITION_FAILED: the index of one failed precondition.
+	PreconditionIndex uint32 `protobuf:"varint,10,opt,name=precondition_index,json=preconditionIndex,proto3" json:"precondition_index,omitempty"`
+	// PRECONDITION_FAILED: if not zero, the position in mutations, from 1, of an add that would overflow, or has found no counter.
+	AddPosition   uint32 `protobuf:"varint,11,opt,name=add_position,json=addPosition,proto3" json:"add_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2492,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2505,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2392,6 +2550,20 @@ func (x *Error) GetIsRateLimited() bool {
 	return false
 }
 
+func (x *Error) GetPreconditionIndex() uint32 {
+	if x != nil {
+		return x.PreconditionIndex
+	}
+	return 0
+}
+
+func (x *Error) GetAddPosition() uint32 {
+	if x != nil {
+		return x.AddPosition
+	}
+	return 0
+}
+
 type ReplicaDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A sequence number in the high 32 bits and the node ID in the low 32 bits.
@@ -2405,7 +2577,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2589,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2602,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2477,7 +2649,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2661,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2674,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2587,7 +2759,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2771,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2784,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardRecovery) GetEpoch() uint64 {
@@ -2663,7 +2835,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2847,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2860,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2722,7 +2894,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2906,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2919,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2777,7 +2949,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2961,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2974,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2838,14 +3010,16 @@ type GetRoutesResponse struct {
 	PredecessorEndTimestamps []uint64 `protobuf:"fixed64,45,rep,packed,name=predecessor_end_timestamps,json=predecessorEndTimestamps,proto3" json:"predecessor_end_timestamps,omitempty"`
 	// The version of this API that the node serves. A node ignores the request fields of later versions, so a client
 	// must refuse a node whose version is below its own.
-	ApiVersion    uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApiVersion uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
+	// The cluster version that the node knows. It never decreases. Releases before 0.8.0 send zero.
+	ClusterVersion uint32 `protobuf:"varint,22,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3031,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[36]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3044,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2943,6 +3117,13 @@ func (x *GetRoutesResponse) GetApiVersion() uint32 {
 	return 0
 }
 
+func (x *GetRoutesResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_api_tidemarkpb_kv_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_kv_proto_rawDesc = "" +
@@ -2961,11 +3142,25 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\aR\vrequestHash\x12%\n" +
-	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequenceJ\x04\b\x04\x10\x05\"J\n" +
+	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequenceJ\x04\b\x04\x10\x05\"\x86\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xc8\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12:\n" +
+	"\vcomputation\x18\x04 \x01(\v2\x18.tidemark.v1.ComputationR\vcomputation\"\xd2\x01\n" +
+	"\vComputation\x125\n" +
+	"\x14key_timestamp_offset\x18\x01 \x01(\rH\x00R\x12keyTimestampOffset\x88\x01\x01\x129\n" +
+	"\x16value_timestamp_offset\x18\x02 \x01(\rH\x01R\x14valueTimestampOffset\x88\x01\x01\x12\x15\n" +
+	"\x03add\x18\x03 \x01(\x12H\x02R\x03add\x88\x01\x01B\x17\n" +
+	"\x15_key_timestamp_offsetB\x19\n" +
+	"\x17_value_timestamp_offsetB\x06\n" +
+	"\x04_add\"m\n" +
+	"\n" +
+	"CommitPlan\x12#\n" +
+	"\rmin_timestamp\x18\x01 \x01(\x06R\fminTimestamp\x12\x19\n" +
+	"\bis_exact\x18\x02 \x01(\bR\aisExact\x12\x1f\n" +
+	"\vis_verified\x18\x03 \x01(\bR\n" +
+	"isVerified\"\xc8\x01\n" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
@@ -2979,7 +3174,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x16includes_point_deletes\x18\x03 \x01(\bR\x14includesPointDeletes\x12)\n" +
 	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\x12'\n" +
 	"\x0fchecked_through\x18\x05 \x01(\x06R\x0echeckedThrough\x12%\n" +
-	"\x0eincludes_undos\x18\x06 \x01(\bR\rincludesUndos\"\xf1\x03\n" +
+	"\x0eincludes_undos\x18\x06 \x01(\bR\rincludesUndos\"\xdf\x04\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -2991,7 +3186,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rhome_position\x18\b \x01(\rR\fhomePosition\x12'\n" +
 	"\x0fafter_timestamp\x18\t \x01(\x06R\x0eafterTimestamp\x128\n" +
 	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
-	"sealChange\"\xb8\x01\n" +
+	"sealChange\x12?\n" +
+	"\rpreconditions\x18\n" +
+	" \x03(\v2\x19.tidemark.v1.PreconditionR\rpreconditions\x12+\n" +
+	"\x04plan\x18\v \x01(\v2\x17.tidemark.v1.CommitPlanR\x04plan\"\xb8\x01\n" +
 	"\n" +
 	"SealChange\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
@@ -3117,7 +3315,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\x12>\n" +
-	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xe0\x01\n" +
+	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xb2\x02\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3125,7 +3323,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vhas_backlog\x18\x05 \x01(\bR\n" +
 	"hasBacklog\x12&\n" +
-	"\x0fis_rate_limited\x18\x06 \x01(\bR\risRateLimited\"r\n" +
+	"\x0fis_rate_limited\x18\x06 \x01(\bR\risRateLimited\x12-\n" +
+	"\x12precondition_index\x18\n" +
+	" \x01(\rR\x11preconditionIndex\x12!\n" +
+	"\fadd_position\x18\v \x01(\rR\vaddPosition\"r\n" +
 	"\x11ReplicaDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +
@@ -3159,7 +3360,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
 	"\x10GetRoutesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xad\x03\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd6\x03\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -3172,7 +3373,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12<\n" +
 	"\x1apredecessor_end_timestamps\x18- \x03(\x06R\x18predecessorEndTimestamps\x12\x1f\n" +
 	"\vapi_version\x18\x14 \x01(\rR\n" +
-	"apiVersion*\xfc\x03\n" +
+	"apiVersion\x12'\n" +
+	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -3220,7 +3422,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -3228,107 +3430,112 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*RequestId)(nil),            // 3: tidemark.v1.RequestId
 	(*Fence)(nil),                // 4: tidemark.v1.Fence
 	(*Mutation)(nil),             // 5: tidemark.v1.Mutation
-	(*Precondition)(nil),         // 6: tidemark.v1.Precondition
-	(*PurgeMatch)(nil),           // 7: tidemark.v1.PurgeMatch
-	(*WriteRequest)(nil),         // 8: tidemark.v1.WriteRequest
-	(*SealChange)(nil),           // 9: tidemark.v1.SealChange
-	(*RetentionChange)(nil),      // 10: tidemark.v1.RetentionChange
-	(*PurgeOptions)(nil),         // 11: tidemark.v1.PurgeOptions
-	(*WriteResponse)(nil),        // 12: tidemark.v1.WriteResponse
-	(*Row)(nil),                  // 13: tidemark.v1.Row
-	(*GetRequest)(nil),           // 14: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 15: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),      // 16: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),     // 17: tidemark.v1.MultiGetResponse
-	(*GetUsageRequest)(nil),      // 18: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 19: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 20: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 21: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 22: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 23: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 24: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 25: tidemark.v1.Request
-	(*Response)(nil),             // 26: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 27: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 28: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 29: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 30: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 31: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 32: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 33: tidemark.v1.ShardDescriptor
-	(*ShardRecovery)(nil),        // 34: tidemark.v1.ShardRecovery
-	(*Route)(nil),                // 35: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 36: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 37: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 38: tidemark.v1.GetRoutesResponse
+	(*Computation)(nil),          // 6: tidemark.v1.Computation
+	(*CommitPlan)(nil),           // 7: tidemark.v1.CommitPlan
+	(*Precondition)(nil),         // 8: tidemark.v1.Precondition
+	(*PurgeMatch)(nil),           // 9: tidemark.v1.PurgeMatch
+	(*WriteRequest)(nil),         // 10: tidemark.v1.WriteRequest
+	(*SealChange)(nil),           // 11: tidemark.v1.SealChange
+	(*RetentionChange)(nil),      // 12: tidemark.v1.RetentionChange
+	(*PurgeOptions)(nil),         // 13: tidemark.v1.PurgeOptions
+	(*WriteResponse)(nil),        // 14: tidemark.v1.WriteResponse
+	(*Row)(nil),                  // 15: tidemark.v1.Row
+	(*GetRequest)(nil),           // 16: tidemark.v1.GetRequest
+	(*GetResponse)(nil),          // 17: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),      // 18: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 19: tidemark.v1.MultiGetResponse
+	(*GetUsageRequest)(nil),      // 20: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 21: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 22: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 23: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 24: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 25: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 26: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 27: tidemark.v1.Request
+	(*Response)(nil),             // 28: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 29: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 30: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 31: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 32: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 33: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 34: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 35: tidemark.v1.ShardDescriptor
+	(*ShardRecovery)(nil),        // 36: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 37: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 38: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 39: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 40: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
-	7,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
-	3,  // 1: tidemark.v1.WriteRequest.id:type_name -> tidemark.v1.RequestId
-	5,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
-	2,  // 3: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
-	6,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
-	11, // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	9,  // 6: tidemark.v1.WriteRequest.seal_change:type_name -> tidemark.v1.SealChange
-	2,  // 7: tidemark.v1.SealChange.span:type_name -> tidemark.v1.Span
-	10, // 8: tidemark.v1.SealChange.retention:type_name -> tidemark.v1.RetentionChange
-	2,  // 9: tidemark.v1.RetentionChange.span:type_name -> tidemark.v1.Span
-	4,  // 10: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
-	13, // 11: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	13, // 12: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 13: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 14: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	13, // 15: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 16: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 17: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 18: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	8,  // 19: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	14, // 20: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	20, // 21: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	23, // 22: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	27, // 23: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	16, // 24: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	18, // 25: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	31, // 26: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	12, // 27: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	15, // 28: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	22, // 29: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	24, // 30: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	28, // 31: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	19, // 32: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	35, // 33: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	25, // 34: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	26, // 35: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 36: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	35, // 37: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 38: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	32, // 39: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	34, // 40: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
-	33, // 41: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 42: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	35, // 43: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	36, // 44: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	8,  // 45: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	14, // 46: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	16, // 47: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	20, // 48: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	18, // 49: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	23, // 50: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	29, // 51: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	37, // 52: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	12, // 53: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	15, // 54: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	17, // 55: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	21, // 56: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	19, // 57: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	24, // 58: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	30, // 59: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	38, // 60: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	53, // [53:61] is the sub-list for method output_type
-	45, // [45:53] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 0: tidemark.v1.Mutation.computation:type_name -> tidemark.v1.Computation
+	9,  // 1: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
+	3,  // 2: tidemark.v1.WriteRequest.id:type_name -> tidemark.v1.RequestId
+	5,  // 3: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
+	2,  // 4: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
+	8,  // 5: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
+	13, // 6: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	11, // 7: tidemark.v1.WriteRequest.seal_change:type_name -> tidemark.v1.SealChange
+	8,  // 8: tidemark.v1.WriteRequest.preconditions:type_name -> tidemark.v1.Precondition
+	7,  // 9: tidemark.v1.WriteRequest.plan:type_name -> tidemark.v1.CommitPlan
+	2,  // 10: tidemark.v1.SealChange.span:type_name -> tidemark.v1.Span
+	12, // 11: tidemark.v1.SealChange.retention:type_name -> tidemark.v1.RetentionChange
+	2,  // 12: tidemark.v1.RetentionChange.span:type_name -> tidemark.v1.Span
+	4,  // 13: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
+	15, // 14: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	15, // 15: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 16: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 17: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	15, // 18: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 19: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 20: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 21: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	10, // 22: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	16, // 23: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	22, // 24: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	25, // 25: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	29, // 26: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	18, // 27: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	20, // 28: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	33, // 29: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	14, // 30: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	17, // 31: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	24, // 32: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	26, // 33: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	30, // 34: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	21, // 35: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	37, // 36: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	27, // 37: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	28, // 38: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 39: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	37, // 40: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 41: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	34, // 42: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	36, // 43: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	35, // 44: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 45: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	37, // 46: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	38, // 47: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	10, // 48: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	16, // 49: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	18, // 50: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	22, // 51: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	20, // 52: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	25, // 53: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	31, // 54: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	39, // 55: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	14, // 56: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	17, // 57: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	19, // 58: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	23, // 59: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	21, // 60: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	26, // 61: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	32, // 62: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	40, // 63: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	56, // [56:64] is the sub-list for method output_type
+	48, // [48:56] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -3336,14 +3543,15 @@ func file_api_tidemarkpb_kv_proto_init() {
 	if File_api_tidemarkpb_kv_proto != nil {
 		return
 	}
-	file_api_tidemarkpb_kv_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_tidemarkpb_kv_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_tidemarkpb_kv_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

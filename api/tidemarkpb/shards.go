@@ -73,11 +73,14 @@ func (replica *ReplicaDescriptor) IsVoter() bool {
 	return replica != nil && replica.Role != ReplicaRole_REPLICA_ROLE_LEARNER
 }
 
-// GetHomeKey returns the key whose shard deduplicates and decides the write: the precondition's
+// GetHomeKey returns the key whose shard deduplicates and decides the write: the first precondition's
 // key, that at HomePosition, or else the lowest key of the batch.
 func (request *WriteRequest) GetHomeKey() []byte {
 	if request.Precondition != nil {
 		return request.Precondition.Key
+	}
+	if len(request.Preconditions) > 0 {
+		return request.Preconditions[0].GetKey()
 	}
 	if request.SealChange != nil {
 		return request.SealChange.Span.GetStart()
@@ -99,7 +102,7 @@ func (request *WriteRequest) GetHomeKey() []byte {
 	return lowest
 }
 
-// FindHomePosition returns the best HomePosition: that of the largest put, or zero if there is no
+// FindHomePosition returns the best HomePosition: that of the first add or the largest put, or zero if there is no
 // choice. A write that crosses shards logs the other shards' values twice, and delays their reads.
 func (request *WriteRequest) FindHomePosition() (position uint32) {
 	if request.Precondition != nil || len(request.RangeDeletes) > 0 || len(request.Mutations) < 2 {
@@ -107,6 +110,9 @@ func (request *WriteRequest) FindHomePosition() (position uint32) {
 	}
 	largestBytes := 0
 	for index, mutation := range request.Mutations {
+		if mutation.GetComputation() != nil && mutation.IsAdd() {
+			return uint32(index + 1)
+		}
 		if len(mutation.GetValue()) > largestBytes {
 			position, largestBytes = uint32(index+1), len(mutation.Value)
 		}

@@ -58,7 +58,13 @@ func (write *WriteRequest) discardUnknownFields() {
 	for _, mutation := range write.Mutations {
 		if mutation != nil {
 			mutation.unknownFields = nil
+			if mutation.Computation != nil {
+				mutation.Computation.unknownFields = nil
+			}
 		}
+	}
+	for _, precondition := range write.Preconditions {
+		DiscardUnknownFields(precondition.ProtoReflect())
 	}
 	discardUnknownSpanFields(write.RangeDeletes...)
 	if write.Precondition != nil {

@@ -14,7 +14,7 @@ const (
 	MaxKeyBytes   = 8 << 10
 	MaxValueBytes = 4 << 20
 	// MaxBatchBytes limits the keys, values and span bounds of a write, plus
-	// OperationOverheadBytes for each mutation and range delete.
+	// OperationOverheadBytes for each mutation, computation, range delete and element of preconditions.
 	MaxBatchBytes          = 16 << 20
 	OperationOverheadBytes = 16
 	MaxPurgeNameBytes      = 256
@@ -108,14 +108,23 @@ func (request *WriteRequest) Validate() *Error {
 	if failure := request.Precondition.validate(); failure != nil {
 		return failure
 	}
+	if request.IsExtended() {
+		return cmp.Or(request.validateExtended(), request.validateID())
+	}
 	return request.validateID()
 }
 
 // GetBatchBytes returns the size that MaxBatchBytes limits.
 func (request *WriteRequest) GetBatchBytes() int {
 	size := getSpanBytes(request.RangeDeletes)
+	for _, precondition := range request.Preconditions {
+		size += len(precondition.GetKey()) + OperationOverheadBytes
+	}
 	for _, mutation := range request.Mutations {
 		size += len(mutation.GetKey()) + len(mutation.GetValue()) + OperationOverheadBytes
+		if mutation.GetComputation() != nil {
+			size += OperationOverheadBytes
+		}
 	}
 	return size
 }

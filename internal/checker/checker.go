@@ -63,6 +63,9 @@ func New(options Options) *Checker {
 // Check checks a complete history.
 func Check(history History) Report {
 	checker := New(Options{RecordsLateWrites: true})
+	history.Writes = substituteTimestamps(history)
+	checker.checkCounters(history)
+	checker.checkPollingReaders(history)
 	checker.loads = newLoadModel(history)
 	for key := range checker.loads.keys { // A scan checks the absence of known keys only.
 		checker.getOrCreateKey(key)

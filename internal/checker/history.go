@@ -39,6 +39,25 @@ type Mutation struct {
 	IsDelete bool
 }
 
+// StampedPut puts the key that consists of Prefix, the big-endian commit timestamp and Suffix. No other put has its value.
+type StampedPut struct {
+	Prefix, Suffix string
+	Value          ValueHash
+}
+
+// Add adds Delta to a key that only adds and range deletes change. Each add of a key has another power of four as its Delta.
+type Add struct {
+	Key   string
+	Delta int64
+}
+
+// CounterRow is a row of a key that adds change.
+type CounterRow struct {
+	Key              string
+	Total            int64
+	Since, Timestamp uint64
+}
+
 // Precondition requires Key's visible version to have Timestamp, or the key to be absent if that is zero.
 type Precondition struct {
 	Key       string
@@ -61,6 +80,8 @@ type Write struct {
 	Mutations          []Mutation
 	RangeDeletes       []Span
 	Precondition       *Precondition
+	// Extension is nil unless the write has stamped keys, adds or further preconditions. Only Check uses it.
+	Extension *Extension
 	// HasDefaultCutoff means that the cutoff was obtained from the cluster after StartTime.
 	HasDefaultCutoff bool
 	// CutoffTime, if not zero, is a time by which the default cutoff was fixed. It covers no write sent later.
@@ -82,6 +103,14 @@ type Write struct {
 	// or was absent if that is zero. Only Check uses them.
 	HasFailedPrecondition bool
 	FoundTimestamp        uint64
+}
+
+// Extension is the rest of a Write.
+type Extension struct {
+	StampedPuts []StampedPut
+	Adds        []Add
+	// Preconditions are those besides Write.Precondition, which is the failed one if any has failed.
+	Preconditions []Precondition
 }
 
 // Row is one row that a read returned.
@@ -108,6 +137,8 @@ type Read struct {
 	Replica uint32
 	// Rows are in the order returned.
 	Rows []Row
+	// Counters has the rows of counters instead of Rows, in a read without a Limit. Only Check uses it.
+	Counters []CounterRow
 
 	// isPrecondition marks a read derived from a precondition; its row has no value.
 	isPrecondition bool
@@ -150,6 +181,8 @@ const (
 	KindPrecondition ViolationKind = "precondition"
 	// KindSeal is a put that committed under a seal, or a write that failed as sealed without one.
 	KindSeal ViolationKind = "seal"
+	// KindCounter is a counter that lacks an add, has one twice, or has survived its purge.
+	KindCounter ViolationKind = "counter"
 	// KindIncompleteCheck means that the checker itself failed, so the rest of the history is unchecked.
 	KindIncompleteCheck ViolationKind = "incomplete_check"
 )

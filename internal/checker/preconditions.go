@@ -7,10 +7,15 @@ import (
 
 // queuePrecondition adds the read that write's precondition implies. The write was known at knownTime to have committed at commit.
 func (checker *Checker) queuePrecondition(write *Write, commit uint64, knownTime time.Duration) {
-	condition := write.Precondition
-	if condition == nil {
-		return
+	if write.Precondition != nil {
+		checker.queueCondition(write, write.Precondition, commit, knownTime)
 	}
+	for _, condition := range write.getExtension().Preconditions {
+		checker.queueCondition(write, &condition, commit, knownTime)
+	}
+}
+
+func (checker *Checker) queueCondition(write *Write, condition *Precondition, commit uint64, knownTime time.Duration) {
 	read := &Read{StartTime: write.StartTime, EndTime: knownTime, Span: NewKeySpan(condition.Key), Timestamp: commit - 1, isPrecondition: true}
 	if condition.Timestamp != 0 {
 		read.Rows = []Row{{Key: condition.Key, Timestamp: condition.Timestamp}}

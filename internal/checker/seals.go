@@ -45,7 +45,7 @@ func (checker *Checker) checkSeals(history History) {
 	}
 	for _, write := range history.Writes {
 		mayBeSealed := false
-		for _, mutation := range write.Mutations {
+		for _, mutation := range write.listAllMutations() {
 			if !mutation.IsDelete && write.Outcome == OutcomeAcknowledged {
 				checkPut(mutation.Key, write.Commit, write.StartTime, write.EndTime)
 			} else if !mutation.IsDelete && write.IsRefusedBySeal {

@@ -33,6 +33,11 @@ func newBatchCommand(app *app) *cobra.Command {
   {"op": "delete_range", "prefix": "d/"}
   {"op": "put", "tuple": [12, "general", 7], "value": "hello"}
   {"op": "delete_range", "tuple": [12, "random"]}
+  {"op": "put", "tuple": [12, "general"], "append_timestamp": true, "value": "hello"}
+  {"op": "put", "key": "a/last", "value_hex": "ffffffffffffffff", "value_timestamp_offset": 0}
+  {"op": "add", "key": "a/count", "delta": 1}
+  {"op": "require", "key": "a/closed", "if_absent": true}
+  {"op": "require", "key": "a/member", "if_timestamp": "1767225600000000000"}
 
 The batch's puts survive its own range deletes.`,
 		Args: cobra.ExactArgs(1),
@@ -92,6 +97,7 @@ type batchLine struct {
 	End            string         `json:"end"`
 	UnboundedStart bool           `json:"unbounded_start"`
 	UnboundedEnd   bool           `json:"unbounded_end"`
+	extendedFields
 }
 
 func (line *batchLine) hasBounds() bool {
@@ -112,6 +118,9 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, []*pb.Span, error) {
 		if err != nil {
 			return err
 		}
+		if precondition := operation.Precondition; precondition != nil {
+			return addPrecondition(&batch, precondition)
+		}
 		if failure := operation.Validate(); failure != nil {
 			return failure
 		}
@@ -121,10 +130,8 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, []*pb.Span, error) {
 		if len(operation.RangeDeletes) > 0 {
 			batch.DeleteRange(toClientSpan(operation.RangeDeletes[0].GetKeySpan()))
 			spans = append(spans, operation.RangeDeletes[0])
-		} else if mutation := operation.Mutations[0]; mutation.Delete {
-			batch.Delete(mutation.Key)
 		} else {
-			batch.Put(mutation.Key, mutation.Value)
+			addMutation(&batch, operation.Mutations[0])
 		}
 		return nil
 	})
@@ -141,24 +148,28 @@ func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 		return nil, errors.New("tuple excludes key, key_hex and prefix")
 	}
 	switch line.Operation {
-	case "put", "delete":
+	case "put", "delete", "add", "require":
 		mutation := &pb.Mutation{Delete: line.Operation == "delete"}
-		if line.hasBounds() || line.Prefix != nil || (mutation.Delete && hasValue) {
+		if line.hasBounds() || line.Prefix != nil || (line.Operation != "put" && hasValue) || line.hasForeignField(line.Operation) {
 			return nil, fmt.Errorf("op %q has a field that belongs to another op", line.Operation)
 		}
 		var err error
-		if mutation.Key, err = app.parseBatchKey(line); err == nil && !mutation.Delete {
+		if mutation.Key, err = app.parseBatchKey(line); err == nil && line.Operation == "put" {
 			mutation.Value, err = rowfile.DecodeData("value", line.Value, line.ValueHex, app.isHex)
 		}
-		return &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}, err
+		if err != nil {
+			return nil, err
+		}
+		return line.makeOperation(mutation)
 	case "delete_range":
-		if hasValue || line.Key != nil || line.KeyHex != nil || (line.Prefix != nil || line.Tuple != nil) == line.hasBounds() {
+		if hasValue || line.Key != nil || line.KeyHex != nil || (line.Prefix != nil || line.Tuple != nil) == line.hasBounds() ||
+			line.hasForeignField(line.Operation) {
 			return nil, errors.New(`op "delete_range" takes either start and end, or prefix, or tuple, and no other field`)
 		}
 		span, err := app.parseBatchSpan(line)
 		return &pb.WriteRequest{RangeDeletes: []*pb.Span{span}}, err
 	}
-	return nil, fmt.Errorf("op is %q, expected put, delete or delete_range", line.Operation)
+	return nil, fmt.Errorf("op is %q, expected put, delete, delete_range, add or require", line.Operation)
 }
 
 func (app *app) parseBatchKey(line *batchLine) ([]byte, error) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func init() {
@@ -96,6 +98,7 @@ func newScanCommand(app *app) *cobra.Command {
 	var spans spanFlags
 	var read readFlags
 	var options client.ScanOptions
+	var afterKey string
 	command := &cobra.Command{
 		Use:     "scan SPAN",
 		Short:   "Read a span in key order, at one timestamp",
@@ -106,6 +109,13 @@ func newScanCommand(app *app) *cobra.Command {
 			span, err := spans.getSpan(app)
 			if err != nil {
 				return err
+			}
+			if command.Flags().Changed("after") {
+				key, err := (&keyFlags{isTuple: len(spans.tuples) > 0}).parseKey(app, afterKey)
+				if err != nil || !span.ContainsKey(key) {
+					return cmp.Or(err, newInputError("--after is %.80q, expected a key of the span", afterKey))
+				}
+				span.Start = keyspan.GetSuccessor(key)
 			}
 			if command.Flags().Changed("limit") && options.Limit <= 0 {
 				return newInputError("--limit is %d, expected at least 1", options.Limit)
@@ -134,6 +144,7 @@ func newScanCommand(app *app) *cobra.Command {
 	read.addTo(command)
 	read.addStrictFlag(command)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "print at most this many rows (default: all)")
+	command.Flags().StringVar(&afterKey, "after", "", "read only above this `KEY`, which is a tuple with --tuple")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "start at the highest key")
 	command.Flags().BoolVar(&options.KeysOnly, "keys-only", false, "read keys and timestamps, but no values")
 	return command

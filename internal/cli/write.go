@@ -43,7 +43,7 @@ func (flags *conditionFlags) newBatch(key []byte) (*client.Batch, error) {
 func newPutCommand(app *app) *cobra.Command {
 	var key keyFlags
 	var condition conditionFlags
-	var isValueOnStdin bool
+	var isValueOnStdin, isStamped bool
 	command := &cobra.Command{
 		Use:     "put KEY VALUE",
 		Short:   "Store one row",
@@ -72,12 +72,16 @@ func newPutCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if isStamped {
+				return app.putStamped(command.Context(), key, condition, keyBytes, value)
+			}
 			batch.Put(keyBytes, value)
 			return app.writeBatch(command.Context(), batch)
 		},
 	}
 	key.addTo(command)
 	condition.addTo(command)
+	command.Flags().BoolVar(&isStamped, "append-timestamp", false, "append the commit timestamp to KEY: 8 bytes, or an integer with --tuple")
 	command.Flags().BoolVar(&isValueOnStdin, "stdin", false, "read the value's raw bytes from standard input")
 	return command
 }

@@ -32,6 +32,7 @@ var gateChecks = []struct {
 	{version.Backups, (*rollingUpgrade).checkBackup},
 	{version.ShardMerges, (*rollingUpgrade).checkMerge},
 	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
+	{version.ExtendedWrites, (*rollingUpgrade).checkAdd},
 }
 
 func (upgrade *rollingUpgrade) checkBackup(isEnabled bool) error {
@@ -54,6 +55,16 @@ func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
 		return err
 	case err == nil:
 		return errors.New("two shards have merged, expected a refusal")
+	}
+	return nil
+}
+
+func (upgrade *rollingUpgrade) checkAdd(isEnabled bool) error {
+	err := upgrade.runTidemark("add", "counter", "1")
+	if isEnabled {
+		return err
+	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") {
+		return errors.Join(errors.New("expected a refusal of the add"), err)
 	}
 	return nil
 }

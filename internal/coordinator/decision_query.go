@@ -54,7 +54,7 @@ func (handler *shardHandler) getDecision(state *shard.State) *coordinatorpb.Shar
 	pending, bound := state.FindPending(id), hlc.Timestamp(handler.request.CommitBound)
 	commit := coordinator.findCommit(handler.shardID, id)
 	response := &coordinatorpb.ShardResponse{IsInProgress: pending != nil && pending.Error == nil || commit != nil && commit.early != nil}
-	if bound != 0 && response.IsInProgress && commit != nil && !pending.IsDecided() &&
+	if bound != 0 && response.IsInProgress && commit != nil && !pending.IsDecided() && !commit.request.Plan.GetIsVerified() &&
 		(commit.firstDecideTimestamp == 0 || commit.firstDecideTimestamp > bound) {
 		response.CommitsAbove = coordinator.options.Store.StampAbove(handler.shardID, bound)
 	}

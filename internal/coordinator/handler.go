@@ -79,6 +79,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.findVersion(route.Shard)
 	case request.ListSeals != nil:
 		handler.readState(nil, handler.listSeals)
+	case request.ReadOperands != nil:
+		handler.readOperands()
 	case request.ListRetention != nil:
 		handler.readState(nil, handler.listRetention)
 	case request.CheckRetention != nil:

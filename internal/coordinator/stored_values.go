@@ -24,7 +24,12 @@ const (
 // FindOtherValue reports whether the write id, which committed at commit, stored another value than a put of mutations.
 // It ignores the versions that no read can return, such as one that has lost a tie.
 func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, done func(isFound bool, failure *pb.Error)) {
-	puts := slices.DeleteFunc(slices.Clone(mutations), (*pb.Mutation).GetDelete)
+	var puts []*pb.Mutation
+	for _, mutation := range mutations {
+		if key, value := shardpb.ComputeMutation(mutation, hlc.Timestamp(commit), nil); !mutation.Delete && !mutation.IsAdd() {
+			puts = append(puts, &pb.Mutation{Key: key, Value: value})
+		}
+	}
 	slices.SortFunc(puts, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 	coordinator.compareGroups(puts, &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, done)
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Identity names a node and its cluster.
@@ -95,6 +96,8 @@ type Node struct {
 	// Routes has the data shards, and SystemRoutes the system shards.
 	Routes, SystemRoutes *routing.Cache
 	recovery             recovery.NodeState
+	// acceptsExtendedWrites caches a gate, which never closes.
+	acceptsExtendedWrites bool
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -210,6 +213,13 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
+	if !node.acceptsExtendedWrites {
+		refusal := node.checkExtendedWrite(request.Write)
+		if refusal != nil {
+			respond(&pb.Response{Error: refusal})
+			return
+		}
+	}
 	if node.RateLimits.HasLimits() {
 		respond = node.RateLimits.AdmitRequest(request, respond)
 		if respond == nil {
@@ -221,6 +231,16 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 	} else {
 		node.serveRequest(request, respond)
 	}
+}
+
+// checkExtendedWrite refuses a write whose fields a leader of the previous release would ignore. write may be nil.
+func (node *Node) checkExtendedWrite(write *pb.WriteRequest) *pb.Error {
+	clusterVersion := node.Directory.GetClusterVersion()
+	node.acceptsExtendedWrites = version.ExtendedWrites.IsEnabled(clusterVersion)
+	if write.IsExtended() {
+		return pb.CheckExtendedWrites(clusterVersion)
+	}
+	return nil
 }
 
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {

@@ -135,7 +135,7 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 		}
 	}
 	for _, mutation := range request.Write.GetMutations() {
-		if !granted.write.containsKey(mutation.Key) {
+		if !granted.write.containsKey(mutation.Key) || mutation.HasStampedKey() && !granted.write.containsSpan(mutation.GetKeySpan(0)) {
 			return newKeyDenial(user, "write", mutation.Key)
 		}
 	}
@@ -161,9 +161,13 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 			return newSpanDenial(user, "range-delete or hold", span)
 		}
 	}
-	// The outcome of a precondition reveals the key's existence and timestamp.
-	if precondition := request.Write.GetPrecondition(); precondition != nil && !granted.read.containsKey(precondition.Key) {
-		return newKeyDenial(user, "read", precondition.Key)
+	if request.Write == nil {
+		return nil
+	}
+	for _, key := range request.Write.ListReadKeys() { // The outcome reveals the key's existence and timestamp, or bounds its total.
+		if !granted.read.containsKey(key) {
+			return newKeyDenial(user, "read", key)
+		}
 	}
 	return nil
 }

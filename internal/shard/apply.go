@@ -161,17 +161,27 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	}
 	switch kind := command.Kind.(type) {
 	case *shardpb.Command_Write:
+		if kind.Write.IsExtended() {
+			machine.state.planWrite(kind.Write, timestamp)
+		}
 		if result.Error = machine.checkWriteTimestamp(kind.Write, timestamp); result.Error == nil {
 			err = machine.applyWrite(kind.Write, timestamp, result)
 		}
 	case *shardpb.Command_Prepare:
+		machine.state.recordStampedKeys(kind.Prepare.GetPart(), timestamp)
 		machine.applyReservingPrepare(kind.Prepare, timestamp, result)
 	case *shardpb.Command_Decide:
 		err = machine.applyCheckedDecide(kind.Decide, timestamp, result)
 	case *shardpb.Command_Resolve:
-		machine.applyResolve(kind.Resolve)
+		result.Error = machine.state.checkCounters(kind.Resolve)
+		if result.Error == nil {
+			machine.applyResolve(kind.Resolve)
+		}
 	case *shardpb.Command_Order:
-		result.Timestamp = machine.applyOrder(kind.Order)
+		result.Error = machine.state.checkCounters(kind.Order.GetResolve())
+		if result.Error == nil {
+			result.Timestamp = machine.applyOrder(kind.Order)
+		}
 	case *shardpb.Command_Load:
 		err = machine.applyLoad(kind.Load, timestamp, result)
 	case *shardpb.Command_Restore:

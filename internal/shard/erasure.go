@@ -21,6 +21,13 @@ const (
 	mergeStepWatermarkField      = 7
 	preparePendingTimestampField = 5
 	loadFilterTimestampField     = 1
+	commandDecideField           = 3
+	commandResolveField          = 4
+	commandOrderField            = 15
+	orderResolveField            = 1
+	decideCommitField            = 30
+	resolveCommitField           = 2
+	countersField                = 31
 )
 
 // GetEntryWatermark returns a timestamp at which no value in entry is deleted or overwritten, given
@@ -70,9 +77,21 @@ func summarizeValues(commands []byte) valueSummary {
 			if step, _ := protowire.ConsumeBytes(field); findField(step, mergeStepWatermarkField) != nil {
 				summary.lowerWatermark(field, mergeStepWatermarkField)
 			}
+		} else {
+			order, _ := protowire.ConsumeBytes(findField(body, commandOrderField))
+			summary.addCounters(findField(order, orderResolveField), resolveCommitField)
+			summary.addCounters(findField(body, commandResolveField), resolveCommitField)
+			summary.addCounters(findField(body, commandDecideField), decideCommitField)
 		}
 	}
 	return summary
+}
+
+// addCounters applies the commit timestamp of a length-prefixed Decide or Resolve, which may be nil, if that has counters.
+func (summary *valueSummary) addCounters(encoded []byte, commitField protowire.Number) {
+	if message, _ := protowire.ConsumeBytes(encoded); findField(message, countersField) != nil {
+		summary.lowerWatermark(encoded, commitField)
+	}
 }
 
 // lowerWatermark applies the timestamp in one field of a length-prefixed message.

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // Fingerprint tells a retry from another write with the same request ID. It ignores the order of
@@ -20,6 +21,13 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 	var sums fingerprintSums
 	for _, next := range request.Mutations {
 		sums.addMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete})
+		if next.Computation != nil { // A delta is a value.
+			sums.operations += hashOperation('x', xxhash.Sum64(next.Key), 0)
+			sums.values += hashOperation('x', xxhash.Sum64(next.Key), xxhash.Sum64(shardpb.MustMarshal(next.Computation)))
+		}
+	}
+	for index, precondition := range request.Preconditions {
+		sums.operations += hashOperation('C', xxhash.Sum64(precondition.Key)+uint64(index), precondition.IfTimestamp)
 	}
 	spans := make([]keyspan.Span, len(request.RangeDeletes))
 	for index, span := range request.RangeDeletes {

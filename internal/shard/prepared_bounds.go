@@ -45,7 +45,7 @@ type preparedBounds struct {
 
 func makePreparedBounds(prepared *PreparedWrite, marks *partMarks) preparedBounds {
 	mutations := prepared.GetPart().GetMutations() // SortPart has sorted them.
-	if len(mutations) == 0 || len(prepared.GetPart().GetRangeDeletes()) > 0 {
+	if len(mutations) == 0 || len(prepared.GetPart().GetRangeDeletes()) > 0 || prepared.Part.Plan != nil {
 		return preparedBounds{prefixRange{last: maxKeyPrefix}, prepared, marks}
 	}
 	return preparedBounds{prefixRange{makeKeyPrefix(mutations[0].Key), makeKeyPrefix(mutations[len(mutations)-1].Key)}, prepared, marks}

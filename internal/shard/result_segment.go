@@ -94,7 +94,7 @@ func importClient(record *shardpb.ClientResults) *clientResults {
 	for _, result := range record.Results {
 		client.results.addResult(storedResult{
 			sequence: result.Sequence, requestTimestamp: hlc.Timestamp(result.RequestTimestamp),
-			code: result.Code, timestamp: hlc.Timestamp(result.Timestamp), cutoff: hlc.Timestamp(result.Cutoff),
+			code: result.Code, operation: result.Operation, timestamp: hlc.Timestamp(result.Timestamp), cutoff: hlc.Timestamp(result.Cutoff),
 			fingerprint: Fingerprint{OperationHash: result.OperationHash, ValueHash: result.ValueHash},
 		})
 	}
@@ -109,7 +109,7 @@ func (client *clientResults) exportRecord(clientID uint64) *shardpb.ClientResult
 	for result := range client.results.listResults {
 		record.Results = append(record.Results, &shardpb.WriteResult{
 			Sequence: result.sequence, RequestTimestamp: uint64(result.requestTimestamp),
-			Code: result.code, Timestamp: uint64(result.timestamp), Cutoff: uint64(result.cutoff),
+			Code: result.code, Operation: result.operation, Timestamp: uint64(result.timestamp), Cutoff: uint64(result.cutoff),
 			OperationHash: result.fingerprint.OperationHash, ValueHash: result.fingerprint.ValueHash,
 		})
 	}

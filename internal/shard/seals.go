@@ -158,7 +158,8 @@ func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
 	} else {
 		isRefused := state.putsSealedKey(request)
 		hasConflict = slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-			return !next.Delete && state.Seals.ContainsKey(next.Key) == isRefused && state.hasSealingPartOfKind(keyspan.FromKey(next.Key), isRefused)
+			return !next.Delete && state.isSealedPut(request, next) == isRefused &&
+				state.hasSealingPartOfKind(shardpb.GetMutationSpan(request, next), isRefused)
 		})
 	}
 	if hasConflict {
@@ -181,6 +182,14 @@ func (state *State) hasSealAfter(spans []keyspan.Span, timestamp hlc.Timestamp) 
 // putsSealedKey reports whether request puts a key that is sealed in this shard.
 func (state *State) putsSealedKey(request *pb.WriteRequest) bool {
 	return state.Seals != nil && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-		return !next.Delete && state.Seals.ContainsKey(next.Key)
+		return !next.Delete && state.isSealedPut(request, next)
 	})
+}
+
+// isSealedPut reports whether a key that put may write is sealed in this shard.
+func (state *State) isSealedPut(request *pb.WriteRequest, put *pb.Mutation) bool {
+	if put.HasStampedKey() {
+		return state.hasSealAfter([]keyspan.Span{shardpb.GetMutationSpan(request, put)}, 0)
+	}
+	return state.Seals.ContainsKey(put.Key)
 }

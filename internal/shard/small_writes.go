@@ -17,7 +17,7 @@ const (
 // isPlainWriteWithin reports whether request has only puts and point deletes, and encodes to at most maxBytes.
 func isPlainWriteWithin(request *pb.WriteRequest, maxBytes int) bool {
 	return len(request.GetMutations()) > 0 && request.Precondition == nil && !request.IsPurge() && request.SealChange == nil &&
-		request.SizeVT() <= maxBytes
+		!request.IsExtended() && request.SizeVT() <= maxBytes
 }
 
 // IsBriefStep reports whether command continues a cross-shard write whose apply is short and cannot block.

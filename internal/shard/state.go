@@ -82,7 +82,7 @@ func (state *State) GetReadThreshold() hlc.Timestamp {
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or
 // below readTimestamp, or nil. readTimestamp is at most HighestTimestamp, so a write that this shard
-// has yet to decide does not qualify: its commit timestamp is that of a later entry here.
+// has yet to decide does not qualify: its commit timestamp is that of a later entry here, unless it is verified.
 func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Timestamp) *PreparedWrite {
 	return state.FindAwaitedWrite(span, readTimestamp, nil)
 }
@@ -108,7 +108,7 @@ func (state *State) FindAwaitedWrite(span keyspan.Span, readTimestamp hlc.Timest
 		}
 		pending := state.FindPending(prepared.GetRequestID())
 		isOwnPart := pending.GetTimestamp() == prepared.Timestamp
-		if !isOwnPart || pending.IsDecided() && hlc.Timestamp(pending.CommitTimestamp) <= readTimestamp {
+		if !isOwnPart || (pending.IsDecided() || prepared.Part.Plan.GetIsVerified()) && hlc.Timestamp(pending.CommitTimestamp) <= readTimestamp {
 			newest = prepared
 		}
 	}

@@ -84,7 +84,7 @@ func (consumer *consumer) scanSpan() {
 			cluster.world.Schedule(10*consumerRetryDelay, consumer.scanSpan)
 			return
 		}
-		consumer.rows = checker.NewFeedCopy(cluster.history.reads[len(cluster.history.reads)-1])
+		consumer.rows = checker.NewFeedCopy(cluster.history.joinCounters(cluster.history.reads[len(cluster.history.reads)-1]))
 		consumer.clusterID = scannedClusterID
 		consumer.openStream()
 	})
@@ -150,7 +150,11 @@ func (consumer *consumer) applyResponse(sent feed.Response) error {
 	err := response.UnmarshalVT(slices.Concat(sent.EncodedChanges...))
 	for _, change := range response.Changes {
 		converted := checker.Change{Timestamp: change.Timestamp, Origin: change.Origin, Cutoff: change.Cutoff}
-		converted.Mutation = checker.Mutation{Key: string(change.Key), Value: checker.HashValue(change.Value), IsDelete: change.Delete}
+		hash := convertRow(&pb.Row{Value: change.Value, Timestamp: change.Origin}).Value
+		if isCounterKey(change.Key) {
+			consumer.cluster.history.counterValues[hash] = change.Value
+		}
+		converted.Mutation = checker.Mutation{Key: string(change.Key), Value: hash, IsDelete: change.Delete}
 		if change.Span != nil {
 			converted.Span = convertSpan(change.Span)
 		}
@@ -159,6 +163,7 @@ func (consumer *consumer) applyResponse(sent feed.Response) error {
 	if cluster := consumer.cluster; response.ResolvedTimestamp != 0 {
 		err = cmp.Or(err, consumer.rows.ApplyChanges(response.ResolvedTimestamp))
 		read := consumer.rows.MakeRead()
+		cluster.history.separateCounters(&read)
 		consumer.resolved, read.StartTime, read.EndTime = read.Timestamp, cluster.getTime(), cluster.getTime()
 		cluster.history.reads = append(cluster.history.reads, read)
 		cluster.counts["checked: resolved timestamps"]++

@@ -16,7 +16,11 @@ type history struct {
 	reads       []checker.Read
 	sealChanges []*checker.SealChange
 	loads       []*checker.Load
-	retention   retentionHistory
+	// addCounts has the number of adds of each counter.
+	addCounts map[string]int
+	// counterValues has those that feeds have sent.
+	counterValues map[checker.ValueHash][]byte
+	retention     retentionHistory
 	// purgeIDs are those of the acknowledged purges.
 	purgeIDs []string
 	// acknowledged are the successful writes, in order of their responses.
@@ -35,6 +39,7 @@ type history struct {
 
 func newHistory() history {
 	return history{
+		addCounts: map[string]int{}, counterValues: map[checker.ValueHash][]byte{},
 		cutoffs: newCutoffObservations(), markers: map[marker]checker.ValueHash{}, retention: retentionHistory{isRecorded: map[string]bool{}},
 	}
 }
@@ -78,6 +83,9 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	cluster, history := client.cluster, &client.cluster.history
 	record := &checker.Write{StartTime: cluster.getTime(), Cutoff: write.Cutoff, HasDefaultCutoff: len(write.RangeDeletes) > 0 && write.Cutoff == 0}
 	for _, mutation := range write.Mutations {
+		if mutation.IsAdd() || mutation.HasStampedKey() {
+			continue
+		}
 		recorded := checker.Mutation{Key: string(mutation.Key), IsDelete: mutation.Delete}
 		if !mutation.Delete {
 			recorded.Value = checker.HashValue(mutation.Value)
@@ -91,6 +99,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	if precondition := write.Precondition; precondition != nil {
 		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
 	}
+	history.recordExtension(record, write)
 	record.AfterTimestamp = write.AfterTimestamp
 	record.SealsSpans, record.SealName = write.Purge.GetSeal(), write.Purge.GetName()
 	history.writes = append(history.writes, record)
@@ -99,6 +108,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 		record.CutoffTime = cmp.Or(record.CutoffTime, cluster.getCutoffTime(write))
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			record.HasFailedPrecondition, record.FoundTimestamp = true, response.Error.Timestamp
+			cluster.recordFailedPrecondition(record, response.Error)
 		}
 		cluster.recordOutcome(record, response)
 		if response.Error == nil && write.Id != nil && cluster.isFaultPhase() && cluster.random.IntN(8) == 0 {
@@ -147,6 +157,9 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		record.Outcome = checker.OutcomeNotApplied
 	}
 	cluster.countOutcome("write", response.Error)
+	if record.Extension != nil {
+		cluster.countOutcome("extended write", response.Error)
+	}
 	if cluster.log != nil {
 		cluster.printEvent("write %+v, precondition %v: %v", *record, record.Precondition, response.Error)
 	}
@@ -161,7 +174,7 @@ func (cluster *cluster) countOutcome(operation string, failure *pb.Error) {
 }
 
 func convertRow(row *pb.Row) checker.Row {
-	return checker.Row{Key: string(row.Key), Value: checker.HashValue(row.Value), Timestamp: row.Timestamp}
+	return checker.Row{Key: string(row.Key), Value: checker.HashValue(restorePlaceholder(row)), Timestamp: row.Timestamp}
 }
 
 // runRead makes and records one get, or every page of one scan. done gets the first error, or nil.
@@ -210,7 +223,11 @@ func addPage(record *checker.Read, response *pb.Response) error {
 		page.Rows = append(page.Rows, row)
 	}
 	for _, row := range page.Rows {
-		record.Rows = append(record.Rows, convertRow(row))
+		if total, since, _ := pb.DecodeCounter(row.Value); isCounterKey(row.Key) {
+			record.Counters = append(record.Counters, checker.CounterRow{Key: string(row.Key), Total: total, Since: since, Timestamp: row.Timestamp})
+		} else {
+			record.Rows = append(record.Rows, convertRow(row))
+		}
 	}
 	actual := cmp.Or(response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
 	if record.Timestamp != 0 && actual != record.Timestamp {

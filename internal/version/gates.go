@@ -30,6 +30,8 @@ const (
 	PersistentBallast Gate = 3
 	// RetentionPolicies lets shards store retention policies, and remove rows by them.
 	RetentionPolicies Gate = 3
+	// ExtendedWrites adds commit timestamps in keys and values, adds, and lists of preconditions.
+	ExtendedWrites Gate = 3
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.
@@ -47,6 +49,18 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.removed_bounds":                 RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bounds_erased_through": RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
+
+	"tidemark.v1.Mutation.computation":          ExtendedWrites,
+	"tidemark.v1.WriteRequest.preconditions":    ExtendedWrites,
+	"tidemark.v1.WriteRequest.plan":             ExtendedWrites,
+	"tidemark.v1.Error.precondition_index":      ExtendedWrites,
+	"tidemark.v1.Error.add_position":            ExtendedWrites,
+	"tidemark.shard.v1.Decide.commit_timestamp": ExtendedWrites,
+	"tidemark.shard.v1.Decide.counters":         ExtendedWrites,
+	"tidemark.shard.v1.Decide.read_failure":     ExtendedWrites,
+	"tidemark.shard.v1.Resolve.counters":        ExtendedWrites,
+	"tidemark.shard.v1.PendingWrite.counters":   ExtendedWrites,
+	"tidemark.shard.v1.WriteResult.operation":   ExtendedWrites,
 
 	"tidemark.v1.SealChange.retention":            RetentionPolicies,
 	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,

@@ -90,6 +90,8 @@ type ShardRequest struct {
 	ListRetention *RetentionQuery `protobuf:"bytes,170,opt,name=list_retention,json=listRetention,proto3" json:"list_retention,omitempty"`
 	// Fail if this change of retention would. Otherwise report whether it shortens the retention of a key of the shard.
 	CheckRetention *tidemarkpb.SealChange `protobuf:"bytes,171,opt,name=check_retention,json=checkRetention,proto3" json:"check_retention,omitempty"`
+	// Return the rows of the query's keys that lie in the shard.
+	ReadOperands *OperandQuery `protobuf:"bytes,172,opt,name=read_operands,json=readOperands,proto3" json:"read_operands,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -366,6 +368,13 @@ func (x *ShardRequest) GetCheckRetention() *tidemarkpb.SealChange {
 	return nil
 }
 
+func (x *ShardRequest) GetReadOperands() *OperandQuery {
+	if x != nil {
+		return x.ReadOperands
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -442,6 +451,69 @@ func (x *ChangeQuery) GetThrough() uint64 {
 	return 0
 }
 
+// OperandQuery reads the keys of a verified write's preconditions and adds.
+type OperandQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Sorted.
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// If zero, the response has only the shard's latest timestamp.
+	CommitTimestamp uint64 `protobuf:"fixed64,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OperandQuery) Reset() {
+	*x = OperandQuery{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperandQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperandQuery) ProtoMessage() {}
+
+func (x *OperandQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperandQuery.ProtoReflect.Descriptor instead.
+func (*OperandQuery) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OperandQuery) GetId() *tidemarkpb.RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *OperandQuery) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *OperandQuery) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 // RetentionQuery matches the policies that overlap span.
 type RetentionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +526,7 @@ type RetentionQuery struct {
 
 func (x *RetentionQuery) Reset() {
 	*x = RetentionQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +538,7 @@ func (x *RetentionQuery) String() string {
 func (*RetentionQuery) ProtoMessage() {}
 
 func (x *RetentionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +551,7 @@ func (x *RetentionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionQuery.ProtoReflect.Descriptor instead.
 func (*RetentionQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetentionQuery) GetSpan() *tidemarkpb.Span {
@@ -510,7 +582,7 @@ type RetentionEffect struct {
 
 func (x *RetentionEffect) Reset() {
 	*x = RetentionEffect{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +594,7 @@ func (x *RetentionEffect) String() string {
 func (*RetentionEffect) ProtoMessage() {}
 
 func (x *RetentionEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +607,7 @@ func (x *RetentionEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionEffect.ProtoReflect.Descriptor instead.
 func (*RetentionEffect) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionEffect) GetIsShortening() bool {
@@ -570,7 +642,7 @@ type PreparedPutQuery struct {
 
 func (x *PreparedPutQuery) Reset() {
 	*x = PreparedPutQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +654,7 @@ func (x *PreparedPutQuery) String() string {
 func (*PreparedPutQuery) ProtoMessage() {}
 
 func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +667,7 @@ func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedPutQuery.ProtoReflect.Descriptor instead.
 func (*PreparedPutQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PreparedPutQuery) GetSpans() []*tidemarkpb.Span {
@@ -627,7 +699,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +711,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +724,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
@@ -698,7 +770,7 @@ type SealPriority struct {
 
 func (x *SealPriority) Reset() {
 	*x = SealPriority{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *SealPriority) String() string {
 func (*SealPriority) ProtoMessage() {}
 
 func (x *SealPriority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *SealPriority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPriority.ProtoReflect.Descriptor instead.
 func (*SealPriority) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealPriority) GetOperationHash() uint32 {
@@ -766,7 +838,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +850,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +863,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -837,13 +909,14 @@ type ShardResponse struct {
 	Policies        []*tidemarkpb.RetentionPolicy `protobuf:"bytes,170,rep,name=policies,proto3" json:"policies,omitempty"`
 	HasMorePolicies bool                          `protobuf:"varint,171,opt,name=has_more_policies,json=hasMorePolicies,proto3" json:"has_more_policies,omitempty"`
 	RetentionEffect *RetentionEffect              `protobuf:"bytes,172,opt,name=retention_effect,json=retentionEffect,proto3" json:"retention_effect,omitempty"`
+	Operands        []*tidemarkpb.Row             `protobuf:"bytes,173,rep,name=operands,proto3" json:"operands,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +928,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +941,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -1004,6 +1077,13 @@ func (x *ShardResponse) GetRetentionEffect() *RetentionEffect {
 	return nil
 }
 
+func (x *ShardResponse) GetOperands() []*tidemarkpb.Row {
+	if x != nil {
+		return x.Operands
+	}
+	return nil
+}
+
 // ShardSurvey is what a backup's ledger needs to know about a shard.
 type ShardSurvey struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1019,7 +1099,7 @@ type ShardSurvey struct {
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1111,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1124,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardSurvey) GetHighestTimestamp() uint64 {
@@ -1085,7 +1165,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1177,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1190,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -1139,7 +1219,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1231,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1244,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -1191,7 +1271,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1283,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1296,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -1244,7 +1324,7 @@ type FloorRequest struct {
 
 func (x *FloorRequest) Reset() {
 	*x = FloorRequest{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1336,7 @@ func (x *FloorRequest) String() string {
 func (*FloorRequest) ProtoMessage() {}
 
 func (x *FloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1349,7 @@ func (x *FloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorRequest.ProtoReflect.Descriptor instead.
 func (*FloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorRequest) GetFloor() uint64 {
@@ -1322,7 +1402,7 @@ type FloorResponse struct {
 
 func (x *FloorResponse) Reset() {
 	*x = FloorResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1414,7 @@ func (x *FloorResponse) String() string {
 func (*FloorResponse) ProtoMessage() {}
 
 func (x *FloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1427,7 @@ func (x *FloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorResponse.ProtoReflect.Descriptor instead.
 func (*FloorResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorResponse) GetChecksums() []uint64 {
@@ -1390,7 +1470,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1482,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1495,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -1443,7 +1523,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xcf\x0e\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x9c\x0f\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1483,13 +1563,18 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x06survey\x18d \x01(\bR\x06survey\x124\n" +
 	"\arestore\x18e \x01(\v2\x1a.tidemark.shard.v1.RestoreR\arestore\x12O\n" +
 	"\x0elist_retention\x18\xaa\x01 \x01(\v2'.tidemark.coordinator.v1.RetentionQueryR\rlistRetention\x12A\n" +
-	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12\x1c\n" +
+	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12K\n" +
+	"\rread_operands\x18\xac\x01 \x01(\v2%.tidemark.coordinator.v1.OperandQueryR\freadOperands\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relayJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\vChangeQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x06R\athrough\"`\n" +
+	"\athrough\x18\x03 \x01(\x06R\athrough\"u\n" +
+	"\fOperandQuery\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12)\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\"`\n" +
 	"\x0eRetentionQuery\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x05after\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x05after\"~\n" +
@@ -1515,7 +1600,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xd6\a\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x85\b\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1537,7 +1622,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x06survey\x18d \x01(\v2$.tidemark.coordinator.v1.ShardSurveyR\x06survey\x129\n" +
 	"\bpolicies\x18\xaa\x01 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12+\n" +
 	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
-	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffectJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xc8\x01\n" +
+	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
+	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperandsJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xc8\x01\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
@@ -1581,91 +1667,96 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
-	(*RetentionQuery)(nil),                  // 2: tidemark.coordinator.v1.RetentionQuery
-	(*RetentionEffect)(nil),                 // 3: tidemark.coordinator.v1.RetentionEffect
-	(*PreparedPutQuery)(nil),                // 4: tidemark.coordinator.v1.PreparedPutQuery
-	(*ResultQuery)(nil),                     // 5: tidemark.coordinator.v1.ResultQuery
-	(*SealPriority)(nil),                    // 6: tidemark.coordinator.v1.SealPriority
-	(*Relay)(nil),                           // 7: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),                   // 8: tidemark.coordinator.v1.ShardResponse
-	(*ShardSurvey)(nil),                     // 9: tidemark.coordinator.v1.ShardSurvey
-	(*CommittedWrite)(nil),                  // 10: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 11: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 12: tidemark.coordinator.v1.VoterResponses
-	(*FloorRequest)(nil),                    // 13: tidemark.coordinator.v1.FloorRequest
-	(*FloorResponse)(nil),                   // 14: tidemark.coordinator.v1.FloorResponse
-	(*Probe)(nil),                           // 15: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 16: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 17: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 18: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 19: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 20: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 21: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 22: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 23: tidemark.shard.v1.RequestPolicy
-	(*shardpb.Restore)(nil),                 // 24: tidemark.shard.v1.Restore
-	(*tidemarkpb.SealChange)(nil),           // 25: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 26: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 27: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 28: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 29: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 30: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 31: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 32: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 33: tidemark.v1.RetentionPolicy
+	(*OperandQuery)(nil),                    // 2: tidemark.coordinator.v1.OperandQuery
+	(*RetentionQuery)(nil),                  // 3: tidemark.coordinator.v1.RetentionQuery
+	(*RetentionEffect)(nil),                 // 4: tidemark.coordinator.v1.RetentionEffect
+	(*PreparedPutQuery)(nil),                // 5: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),                     // 6: tidemark.coordinator.v1.ResultQuery
+	(*SealPriority)(nil),                    // 7: tidemark.coordinator.v1.SealPriority
+	(*Relay)(nil),                           // 8: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 9: tidemark.coordinator.v1.ShardResponse
+	(*ShardSurvey)(nil),                     // 10: tidemark.coordinator.v1.ShardSurvey
+	(*CommittedWrite)(nil),                  // 11: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 12: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 13: tidemark.coordinator.v1.VoterResponses
+	(*FloorRequest)(nil),                    // 14: tidemark.coordinator.v1.FloorRequest
+	(*FloorResponse)(nil),                   // 15: tidemark.coordinator.v1.FloorResponse
+	(*Probe)(nil),                           // 16: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 17: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 18: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 19: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 20: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 21: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 22: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 23: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 24: tidemark.shard.v1.RequestPolicy
+	(*shardpb.Restore)(nil),                 // 25: tidemark.shard.v1.Restore
+	(*tidemarkpb.SealChange)(nil),           // 26: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 27: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 28: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 29: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 30: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 31: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 32: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 33: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 34: tidemark.v1.RetentionPolicy
+	(*tidemarkpb.Row)(nil),                  // 35: tidemark.v1.Row
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	16, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	17, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	17, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	18, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
 	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
-	18, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	5,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
-	4,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	19, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	20, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	6,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	6,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	21, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
-	10, // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	22, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	23, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	24, // 14: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
-	2,  // 15: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
-	25, // 16: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
-	7,  // 17: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	19, // 18: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
-	19, // 19: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
-	19, // 20: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
-	19, // 21: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	18, // 22: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	25, // 23: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	19, // 24: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	26, // 25: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	27, // 26: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	28, // 27: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	29, // 28: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	30, // 29: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	31, // 30: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	21, // 31: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	32, // 32: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	23, // 33: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	9,  // 34: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	33, // 35: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	3,  // 36: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	18, // 37: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 38: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	8,  // 39: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	19, // 40: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	27, // 41: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	19, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	6,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	5,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
+	20, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	21, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	7,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	7,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	22, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	11, // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	23, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	24, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	25, // 14: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
+	3,  // 15: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
+	26, // 16: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
+	2,  // 17: tidemark.coordinator.v1.ShardRequest.read_operands:type_name -> tidemark.coordinator.v1.OperandQuery
+	8,  // 18: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	20, // 19: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	19, // 20: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
+	20, // 21: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	20, // 22: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	20, // 23: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	19, // 24: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	26, // 25: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	20, // 26: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	27, // 27: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	28, // 28: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	29, // 29: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	30, // 30: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	31, // 31: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	32, // 32: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	22, // 33: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	33, // 34: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	24, // 35: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	10, // 36: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	34, // 37: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	4,  // 38: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	35, // 39: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	19, // 40: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 41: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	9,  // 42: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	20, // 43: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	28, // 44: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -1679,7 +1770,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

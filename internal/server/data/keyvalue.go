@@ -111,6 +111,7 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 		stored := server.GetIdentity()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate()}
+		response.ClusterVersion = server.Node.Directory.GetClusterVersion()
 		for _, plan := range server.Node.Directory.GetRecoveries() {
 			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
 			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)

@@ -37,5 +37,6 @@ func CopyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutof
 	return &pb.WriteRequest{
 		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff, AfterTimestamp: write.AfterTimestamp,
 		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
+		Preconditions: write.Preconditions,
 	}
 }

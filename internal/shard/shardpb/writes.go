@@ -46,9 +46,9 @@ func ListSpans(request *pb.WriteRequest) []*pb.Span {
 	return request.GetRangeDeletes()
 }
 
-// NewEmptyPart returns what every part of request has: its ID, and its cutoff or its seal and fence.
+// NewEmptyPart returns what every part of request has: its ID and plan, and its cutoff or its seal and fence.
 func NewEmptyPart(request *pb.WriteRequest) *pb.WriteRequest {
-	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
+	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff(), Plan: request.GetPlan()}
 	if IsSealing(request) {
 		part.Purge = &pb.PurgeOptions{Seal: true, SealName: request.Purge.SealName, Fence: request.Purge.Fence}
 	}
@@ -69,7 +69,7 @@ func GetCommittedCutoff(request *pb.WriteRequest, commit hlc.Timestamp) hlc.Time
 func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	part := NewEmptyPart(request)
 	for _, mutation := range request.GetMutations() {
-		if span.ContainsKey(mutation.Key) {
+		if MayWriteIn(request, mutation, span) {
 			part.Mutations = append(part.Mutations, mutation)
 		}
 	}
@@ -108,7 +108,10 @@ func (pending *PendingWrite) IsDecided() bool {
 
 // NewResolve returns the Resolve of a decided write.
 func (pending *PendingWrite) NewResolve() *Resolve {
-	return &Resolve{Id: pending.Request.Id, CommitTimestamp: pending.CommitTimestamp, HomeKeyHash: HashHomeKey(pending.Request.GetHomeKey())}
+	return &Resolve{
+		Id: pending.Request.Id, CommitTimestamp: pending.CommitTimestamp, HomeKeyHash: HashHomeKey(pending.Request.GetHomeKey()),
+		Counters: pending.Counters,
+	}
 }
 
 // HashHomeKey returns the home_key_hash of a Resolve.
@@ -140,6 +143,10 @@ func (prepared *PreparedWrite) Overlaps(span keyspan.Span) bool {
 	mutations := prepared.GetPart().GetMutations()
 	index, _ := slices.BinarySearchFunc(mutations, span.Start, func(next *pb.Mutation, key []byte) int { return bytes.Compare(next.Key, key) })
 	if index < len(mutations) && span.EndsAfter(mutations[index].Key) {
+		return true
+	}
+	if part := prepared.GetPart(); part.GetPlan() != nil && // A stamped key is the highest of its span.
+		slices.ContainsFunc(mutations[index:], func(next *pb.Mutation) bool { return MayWriteIn(part, next, span) }) {
 		return true
 	}
 	for _, deleted := range prepared.GetPart().GetRangeDeletes() {
