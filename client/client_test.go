@@ -250,13 +250,18 @@ func TestMistakesAreRefusedBeforeSending(t *testing.T) {
 	client := cluster.dial(t, Options{})
 	span := NewPrefixSpan([]byte("a"))
 	for expected, build := range map[string]func(*Batch){
-		"0 mutations":                func(*Batch) {},
-		"start is empty":             func(batch *Batch) { batch.DeleteRange(NewPrefixSpan(nil)) },
-		"end is empty":               func(batch *Batch) { batch.DeleteRange(NewSpan([]byte("a"), nil)) },
-		"cutoff is 0":                func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(0) },
-		"cutoff is 1, below":         func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(NewTimestamp(time.Time{})) },
-		"required timestamp is 0":    func(batch *Batch) { batch.Delete(span.Start); batch.RequireTimestamp(span.Start, 0) },
-		"batch has 2 preconditions,": func(batch *Batch) { batch.RequireAbsent(span.Start); batch.RequireAbsent(span.End) },
+		"0 mutations":             func(*Batch) {},
+		"start is empty":          func(batch *Batch) { batch.DeleteRange(NewPrefixSpan(nil)) },
+		"end is empty":            func(batch *Batch) { batch.DeleteRange(NewSpan([]byte("a"), nil)) },
+		"cutoff is 0":             func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(0) },
+		"cutoff is 1, below":      func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(NewTimestamp(time.Time{})) },
+		"required timestamp is 0": func(batch *Batch) { batch.Delete(span.Start); batch.RequireTimestamp(span.Start, 0) },
+		"preconditions has 101": func(batch *Batch) {
+			batch.Delete(span.Start)
+			for range 101 {
+				batch.RequireAbsent(span.End)
+			}
+		},
 	} {
 		var batch Batch
 		build(&batch)
