@@ -33,6 +33,9 @@ A round first waited until every led shard had applied its timestamp. A leader w
 After an outage of the repository, both shards got new bases although their files had caught up. The planner skipped the streams whose last pieces were old, and saw a gap. It now lists all
 streams before a gap counts.
 
+A model-labelled test on real processes found two gaps. A node that restarted just after a new base continued from that base, and skipped the changes before it; it now continues the
+oldest period that it can. After a take-over, the writer took the restore's timestamp for lost history, and skipped past the first base; it now starts there.
+
 ## Not done
 
 A restore reads the index of every change file in which its span has a piece: 10,800 files for each day since its base. Combining old change files by span would remove that cost.

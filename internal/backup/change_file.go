@@ -104,7 +104,7 @@ func (upload *changeUpload) writeFile(opened *repository.Repository, last *repos
 		window := upload.unread[0]
 		upload.unread = upload.unread[1:]
 		// A watermark below those of the node's files would count as a restored disk.
-		if !window.replica.IsClosed() && !writer.skipLostChanges(window) {
+		if !window.replica.IsClosed() && window.After >= getHistoryStart(window.replica.GetState()) {
 			defer writer.trackUpload(window.Span.Intersect(window.replica.GetState().Descriptor.GetKeySpan()), window.After)()
 			upload.addWindow(window)
 		}

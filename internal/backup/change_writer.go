@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -70,12 +71,15 @@ func (writer *changeWriter) getInterval() time.Duration {
 	return min(changeIntervalCount*writer.Tuning.LedgerInterval, max(writer.Purges.Holds.GetRetention().History/2, writer.getPollInterval()))
 }
 
+func (writer *changeWriter) getKeep() time.Duration {
+	return time.Duration(writer.attachment.GetStatus().GetRepository().GetSchedule().GetKeepSeconds()) * time.Second
+}
+
 // getLiveStart returns the timestamp of the live files of a round. It lies before their pieces, so that a shard that the
 // node starts to lead can join the stream.
 func (writer *changeWriter) getLiveStart(now hlc.Timestamp) hlc.Timestamp {
-	keep := time.Duration(writer.attachment.GetStatus().GetRepository().GetSchedule().GetKeepSeconds()) * time.Second
 	interval := writer.getInterval()
-	margin := max(min(maxLiveRoundCount*interval, keep/8), interval*3/2)
+	margin := max(min(maxLiveRoundCount*interval, writer.getKeep()/8), interval*3/2)
 	return max(now.Add(-margin), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp))
 }
 
@@ -135,7 +139,7 @@ func (writer *changeWriter) advanceShards(task *task, timestamp hlc.Timestamp) {
 	})
 }
 
-// listWindows returns the unwritten changes of the led shards. The lagging ones begin below liveStart.
+// listWindows returns the unwritten changes of the led shards. The lagging ones begin below liveStart or the history.
 func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lagging []shardWindow) {
 	for _, leader := range writer.listLedShards() {
 		state := leader.GetState()
@@ -149,7 +153,7 @@ func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lag
 				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, leader}, len(live)-1
 				switch {
 				case resolved <= next.After:
-				case next.After < liveStart:
+				case next.After < max(liveStart, getHistoryStart(state)):
 					lagging = append(lagging, next)
 				case last >= 0 && live[last].replica == leader && bytes.Equal(live[last].Span.End, part.Start):
 					live[last].Span.End, live[last].After = part.End, min(live[last].After, next.After)
@@ -184,15 +188,20 @@ func (writer *changeWriter) catchUpSpans(task *task) error {
 	return writer.writeWindows(task, &writer.lastCatchUpFile, liveStart, lagging)
 }
 
-// skipLostChanges continues a window that is below the GC threshold from a recent timestamp. The gap gives its span a new base.
+// getHistoryStart returns the lowest timestamp after which a replica can read changes.
+func getHistoryStart(state *shard.State) hlc.Timestamp {
+	return max(state.GetReadThreshold(), hlc.Timestamp(state.Restore.GetTimestamp()))
+}
+
+// skipLostChanges continues a window that precedes the history. After a restore, that is where the history starts. Otherwise
+// the gap gives its span a new base, so only recent changes are needed.
 func (writer *changeWriter) skipLostChanges(window shardWindow) (isLost bool) {
-	state := window.replica.GetState()
-	threshold := max(state.GetReadThreshold(), hlc.Timestamp(state.Restore.GetTimestamp()))
+	threshold := getHistoryStart(window.replica.GetState())
 	if window.After >= threshold {
 		return false
 	}
-	if now := writer.Clock.GetReferenceTime(); threshold < now {
-		threshold = max(now.Add(-writer.getInterval()/2), threshold+(now-threshold)*7/8)
+	if now, history := writer.Clock.GetReferenceTime(), writer.Purges.Holds.GetRetention().History; threshold < now.Add(-history/2) {
+		threshold = max(writer.getLiveStart(now), now.Add(-history/8))
 	}
 	writer.progress.raiseSpan(window.Span, threshold)
 	return true
@@ -204,22 +213,20 @@ func (writer *changeWriter) readProgress(task *task) error {
 	if err != nil {
 		return err
 	}
+	// An older base precedes the schedule, or has outlived the files that continued it.
+	oldest := max(hlc.Timestamp(writer.target.ChangeStartTimestamp), writer.Clock.GetReferenceTime().Add(-writer.getKeep()/4*3))
 	var windows []lsm.ChangeWindow
 	for _, local := range writer.Store.AppendReplicas(nil) {
 		if state := local.GetState(); !local.GetShardID().IsSystem() {
-			windows = append(windows, lsm.ChangeWindow{Span: state.Descriptor.GetKeySpan(), After: state.GetReadThreshold()})
+			windows = append(windows, lsm.ChangeWindow{Span: state.Descriptor.GetKeySpan(), After: max(getHistoryStart(state), oldest)})
 		}
 	}
 	var covered changeProgress
 	err = task.runBlocking(func() error {
 		_, err := ledger.AddChangeFiles(0)
 		for region := range repository.ListRegions(ledger.State.Catalog, keyspan.Span{}) {
-			period, _ := region.FindPeriod(uint64(writer.ClusterID), uint64(hlc.MaxTimestamp))
 			for _, readable := range findOverlapping(windows, func(window lsm.ChangeWindow) keyspan.Span { return window.Span }, region.Span) {
-				end := hlc.Timestamp(period.EndTimestamp)
-				if end < readable.After { // A later base may continue the files after a gap.
-					end = hlc.Timestamp(region.GetChangeEnd())
-				}
+				end := findContinuation(region, uint64(writer.ClusterID), readable.After)
 				covered = append(covered, watermark.Span{Span: region.Span.Intersect(readable.Span), Timestamp: end})
 			}
 		}
@@ -229,6 +236,17 @@ func (writer *changeWriter) readProgress(task *task) error {
 		writer.progress.raiseSpan(part.Span, part.Timestamp)
 	}
 	return err
+}
+
+// findContinuation returns the lowest end of the writer's periods from minTimestamp on, so that the files connect them all.
+// Without one, it returns the end of the change files, which a later base may continue.
+func findContinuation(region *repository.Region, writerID uint64, minTimestamp hlc.Timestamp) hlc.Timestamp {
+	for _, period := range region.Periods {
+		if end := hlc.Timestamp(period.EndTimestamp); period.GetWriterID() == writerID && end >= minTimestamp {
+			return end
+		}
+	}
+	return hlc.Timestamp(region.GetChangeEnd())
 }
 
 // announceProgress records that a file has windows, here and on the other replicas of their shards.

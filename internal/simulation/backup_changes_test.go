@@ -25,17 +25,22 @@ func requestSchedule(gateway *node.Node, everySeconds, keepSeconds uint64, done 
 	gateway.Backups.ScheduleBackups(&pb.ChangeBackupsRequest{Url: repositoryURL, Schedule: schedule}, done)
 }
 
+func startClusterWithHistory(t *testing.T, seed uint64, files map[string][]byte, history time.Duration) *backupCluster {
+	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: seed, Log: getEventWriter()})}}
+	started.store = started.useRepository(files)
+	started.parameters = getScenarioParameters()
+	started.shardCount, started.historyDuration, started.erasureDeadline = 2, history, history+7*time.Second
+	started.backupTuning.PageBytes = 300
+	started.startMachines()
+	started.requireProgress(started.findProblem)
+	started.client = started.newClient(true, 10*time.Second)
+	return started
+}
+
 // startScheduledSource returns a cluster of two shards with its first base.
 func startScheduledSource(t *testing.T, history time.Duration, everySeconds, keepSeconds uint64) *backupCluster {
 	t.Parallel()
-	source := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: 1, Log: getEventWriter()})}}
-	source.store = source.useRepository(map[string][]byte{})
-	source.parameters = getScenarioParameters()
-	source.shardCount, source.historyDuration, source.erasureDeadline = 2, history, history+7*time.Second
-	source.backupTuning.PageBytes = 300
-	source.startMachines()
-	source.requireProgress(source.findProblem)
-	source.client = source.newClient(true, 10*time.Second)
+	source := startClusterWithHistory(t, 1, map[string][]byte{}, history)
 	source.putKey(1, 1)
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
 		requestSchedule(gateway, everySeconds, keepSeconds, done)
@@ -221,4 +226,31 @@ func TestPurgedRowLeavesTheChangeFilesBeforeItsReceiptSaysSo(t *testing.T) {
 	periods := source.readRepository(source.store.Files).periods
 	require.Len(t, periods, 1)
 	require.Greater(t, time.Duration(periods[0].EndTimestamp-periods[0].StartTimestamp), (keepSeconds-5)*time.Second-maxBackupLag)
+}
+
+func TestRestartJustAfterANewBaseLeavesNoGap(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	source.runFor(3 * time.Second)
+	source.failFiles("-changes/")
+	source.putKey(1, 1)
+	source.runFor(time.Second)
+	source.createBackup()
+	source.powerOffAll()
+	source.store.InjectError = nil
+	source.requireProgress(source.findProblem)
+	source.putAndWaitForCoverage()
+	require.Len(t, source.readRepository(source.store.Files).periods, 1)
+	source.requireExactFiles()
+}
+
+func TestChangeFilesOfATakeOverContinueItsFirstBase(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	for seed := range uint64(6) { // The first round follows the first base in some of them.
+		target := startClusterWithHistory(t, 2+seed, maps.Clone(source.store.Files), time.Minute)
+		target.runFor(source.getTime() + time.Duration(seed)*70*time.Millisecond)
+		require.Nil(t, target.tryRestore(&pb.RestoreClusterRequest{TakeOver: true}))
+		target.waitForRestore()
+		target.runFor(time.Second)
+		target.requireCoverageFor(3*time.Second, keyspan.Span{})
+	}
 }
