@@ -9,18 +9,17 @@ import (
 
 func TestLoopsOfEveryLoadShareTheFirstBatchOfAPeriod(t *testing.T) {
 	const period, startTime = 8 * time.Millisecond, 1_800_000_000 * time.Second
-	listBatchOffsets := func(isBusy bool, requestsPerTick int) (offsetsMs []float64) {
+	listBatchOffsets := func(isBusy bool) (offsetsMs []float64) {
 		pacer := newPacer(2*time.Millisecond, 0)
 		pacer.isBusy = isBusy
 		interval := pacer.getTickInterval()
 		for offset := time.Duration(0); offset <= period; offset += interval {
-			if pacer.isBatchDue(startTime+offset-interval, startTime+offset, pacer.getCycleSpacing(requestsPerTick)) {
+			if pacer.isBatchDue(startTime+offset-interval, startTime+offset) {
 				offsetsMs = append(offsetsMs, float64(offset)/float64(time.Millisecond))
 			}
 		}
 		return offsetsMs
 	}
-	require.Equal(t, []float64{0, 3, 5.5, 8}, listBatchOffsets(false, 1))
-	require.Equal(t, []float64{0, 8}, listBatchOffsets(true, 31))
-	require.Equal(t, []float64{0, 4, 8}, listBatchOffsets(true, 32))
+	require.Equal(t, []float64{0, 3, 5.5, 8}, listBatchOffsets(false))
+	require.Equal(t, []float64{0, 8}, listBatchOffsets(true))
 }
