@@ -103,6 +103,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [A table format instead of Pebble's sstable](table-format.md)
 - [Compaction on every replica, or shipping the leader's tables](table-shipping.md)
 - [Table writes and log syncs on one disk](table-writes-and-log-syncs.md)
+- [The disk stalls of the steady `peak`](steady-peak.md)
 - [Old files and blocks that pass for current ones](file-identity.md)
 - [Reading tables that nothing else reads](scrubbing.md)
 - [Freeing the space of deleted rows](space-reclamation.md)

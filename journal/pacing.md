@@ -125,11 +125,29 @@ the node shares those system calls. `saturated` used 4.2 of five cores, before a
 
 Mutual TLS cost 8, 12 and 13% at `fleet-rate`, simultaneous. The cipher is a third of that.
 
-## The steady state of `peak` is worse than in 0.5.0
+## Batch intervals again
 
-Three further runs at 4987047, with 95 s of warm-up and `--details`, had p99 latencies of 403 / 21, 999 / 971 and 268 / 13 ms for writes and reads, and 1, 2 and 0 errors.
-The host took 2 to 8% of the second run's CPU time while it was measured.
+The steady state of `peak` has [its own entry](steady-peak.md). These are single runs on a quiet 32-core virtual machine.
 
-In all three, a write spent most of its time waiting for its commit: 32 to 61 ms in the mean. Each log was syncing for 78 to 86% of the time, while the five nodes wrote 300 to 640 MB/s to
-their one disk. So the disk bounds the writes. Why 0.5.0 suffers less is not known. Candidates, none of them tested: more frequent syncs, the leader's own sync before a
-commit, and the holes that erasure punches.
+| Variant | `light`: CPU; p99 | `bursts`: CPU; p99 |
+|---|---|---|
+| Before | 6,400; 9.1 / 3.7, and 7,070; 7.9 / 2.6 | 19,900; 51 / 37, and on another machine 25,700; 26 / 18 |
+| **Batches of 3 ms** | 7,280; 6.0 / 2.4 | |
+| That, with ticks of 0.375 ms | 6,570; 5.6 / 2.1 | |
+| The generator on other cores | 7,620; 7.2 / 2.5 | |
+| A log segment that is filled with zeros in advance | 7,240; 7.3 / 2.5 | 23,800; 23 / 14 |
+| At least four processors | | 22,900; 30 / 19 |
+| Batches of 4 ms on a busy node | | 24,300; 23 / 14 |
+| The last three together | | 23,800; 19 / 12 |
+
+A light node now has three batches in 8 ms, so that one coincides with a busy node's. In three alternating pairs the write p99 fell from 6.9-7.9 to 5.7-7.1, with CPU within 3%.
+No variant reached a read p99 of 2 ms. Segments are not filled in advance, because that helps only until the log first recycles them.
+
+[Batches of 4 ms after a tick of 32 requests](../experiments/pacing-variants/heavy-batches.patch) were adopted and withdrawn. Their CPU was equal in simultaneous runs, and their latency undecided:
+
+| Three pairs | 8 ms | 4 ms |
+|---|---|---|
+| `fleet-peak` on five nodes, alternating on a busy machine | 23 / 13, 23 / 12, 26 / 13 | 18 / 10, 442 / 428, 17 / 8 |
+| `fleet-peak`, alternating; the host delayed the second column's runs far more | 37 / 23, 30 / 18, 24 / 14 | 42 / 26, 131 / 110, 96 / 70 |
+| `bursts`, in the same runs | 28 / 19, 27 / 18, 31 / 22 | 27 / 20, 42 / 34, 61 / 46 |
+| `bursts`, simultaneous on a busy machine | 31 / 23, 187 / 179, 77 / 69 | 38 / 32, 377 / 371, 225 / 216 |
