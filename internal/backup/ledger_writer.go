@@ -96,6 +96,10 @@ func (writer *ledgerWriter) runRound() error {
 	if listing != nil {
 		segment.Expiries = listing.expired.Expiries
 	}
+	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog)
+	if len(segment.Expiries) > 0 { // They may remove a stream.
+		segment.Summary.ChangeSequenceSum = 0
+	}
 	isIdle := segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT() && listing == nil &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now := writer.Loop.GetMonotonicTime()

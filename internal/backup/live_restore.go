@@ -28,6 +28,9 @@ func (service *Service) RestoreSpan(user string, request *pb.RestoreSpanRequest,
 		}
 		source, described, plan, err := task.planLiveRestore(selected, request.ResumeKey)
 		response := &pb.RestoreSpanResponse{Restore: described, ResultCounts: make([]uint64, len(pb.LoadResult_name))}
+		if err == nil && len(request.ResumeKey) == 0 && len(selected.UndonePurges) > 0 && !request.AllowLostDeletes {
+			err = task.checkWithinHistory(selected.Span.GetKeySpan(), plan.Timestamp)
+		}
 		if err == nil && !request.IsDryRun && len(request.ResumeKey) == 0 {
 			err = task.markUndone(described.Source.UndonePurges)
 		}
@@ -91,6 +94,22 @@ func (task *task) planLiveRestore(selected *pb.RestoreSource, resumeKey []byte) 
 		described.Source = selected
 	}
 	return loaded, described, plan, err
+}
+
+// checkWithinHistory refuses a timestamp at which the loads would fail, before their purges are marked irreversibly.
+func (task *task) checkWithinHistory(span keyspan.Span, timestamp uint64) error {
+	var held []keyspan.Span
+	for _, hold := range task.Purges.Holds.ListHolds() {
+		if hold.Timestamp <= timestamp {
+			held = append(held, hold.Span.GetKeySpan())
+		}
+	}
+	history := task.Purges.Holds.GetRetention().History
+	if hlc.Timestamp(timestamp).Add(history) < task.Clock.GetPhysicalTime() && len(subtractSpans([]keyspan.Span{span}, keyspan.Merge(held))) > 0 {
+		return pb.NewInvalidError("timestamp %d is older than the history of %v, so rows that point deletes have removed since may return; "+
+			"--allow-lost-deletes accepts that", timestamp, history)
+	}
+	return nil
 }
 
 func (task *task) markUndone(purgeIDs []string) error {

@@ -27,8 +27,18 @@ func (task *task) loadSource(url string, repositoryID uint64) (*source, error) {
 	loaded := &source{Ledger: ledger, url: url}
 	return loaded, addURL(url, task.runBlocking(func() (err error) {
 		loaded.damage, err = ledger.AddChangeFiles(0)
+		if found, expected := sumChangeSequences(ledger.State.Catalog), ledger.State.Summary.ChangeSequenceSum; found < expected {
+			loaded.damage = cmp.Or[error](loaded.damage, pb.NewInvalidError("at least %d of the newest change files are missing", expected-found))
+		}
 		return err
 	}))
+}
+
+func sumChangeSequences(catalog *backuppb.Catalog) (sum uint64) {
+	for _, stream := range catalog.ChangeStreams {
+		sum += stream.LastSequence
+	}
+	return sum
 }
 
 // loadSharedSource is loadSource for the pages of one operation. Nobody changes the result.
@@ -83,11 +93,11 @@ func (source *source) planRestore(selected *pb.RestoreSource) (*pb.Restore, *rep
 		}
 	}
 	restore.Source.Timestamp = plan.Timestamp
-	return restore, plan, source.resolvePurges(restore.Source.UndonePurges, lowest)
+	return restore, plan, source.resolvePurges(restore.Source.UndonePurges, selected.Span, lowest)
 }
 
-// resolvePurges replaces each name in references by an ID. Each reference needs a purge that commits above timestamp.
-func (source *source) resolvePurges(references []string, timestamp uint64) error {
+// resolvePurges replaces each name in references by an ID. Each reference needs a purge in span that commits above timestamp.
+func (source *source) resolvePurges(references []string, span *pb.Span, timestamp uint64) error {
 	if len(references) == 0 {
 		return nil
 	}
@@ -108,7 +118,10 @@ func (source *source) resolvePurges(references []string, timestamp uint64) error
 		case found == nil:
 			return pb.NewInvalidError("the ledger has no purge %.200q that committed after timestamp %d; --at must precede a purge to undo it",
 				reference, timestamp)
-		case found.PolicyId != reference:
+		case found.PolicyId == reference:
+		case span != nil && len(appendTombstones(nil, found, span.GetKeySpan())) == 0:
+			return pb.NewInvalidError("purge %.200q covers no key of the span to restore", reference)
+		default:
 			references[index] = found.GetPurgeID()
 		}
 	}

@@ -61,6 +61,12 @@ func newBackupScheduleCommand(app *app) *cobra.Command {
 			}
 			return app.printRepository(status.Repository)
 		})
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if command.Flags().Changed("every") && every == 0 || command.Flags().Changed("keep") && keep == 0 {
+			return newInputError("--every and --keep must be positive")
+		}
+		return nil
+	}
 	command.Flags().Var(retentionFlag{&every}, "every", "the age at which a span gets a new base; at first 7d, and at most half of --keep")
 	command.Flags().Var(retentionFlag{&keep}, "keep", "the age at which a file is deleted, even the last base; at first 30d")
 	return command

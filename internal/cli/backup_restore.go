@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -142,7 +143,8 @@ func (restore *restoreCommand) listUndonePurges(ctx context.Context, references 
 			return nil, err
 		}
 		for _, purge := range purges {
-			if purge.CommitTimestamp > restore.source.Timestamp {
+			if purge.CommitTimestamp > restore.source.Timestamp &&
+				slices.ContainsFunc(pb.ConvertSpans(purge.Spans), restore.source.Span.GetKeySpan().Overlaps) {
 				replaced = append(replaced, purge.Id)
 			}
 		}

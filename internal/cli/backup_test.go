@@ -215,3 +215,36 @@ func TestOnlyAnAdministratorReachesARepository(t *testing.T) {
 	}
 	cluster.requireExit(exitPermissionDenied, "backup", "restore", url, "--yes", "--user", "scraper")
 }
+
+func TestRefusedLiveRestoreUndoesNoPurge(t *testing.T) {
+	t.Parallel()
+	url := "file://" + t.TempDir()
+	live := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1, Settings: quickErasureSettings}))
+	live.requireExit(exitSuccess, "put", "acme/1", "value")
+	live.requireExit(exitSuccess, "backup", "create", url)
+	live.runPurge("--prefix", "acme/", "--name", "mistake")
+	live.requireExit(exitSuccess, "purge", "wait", "mistake")
+	arguments := []string{"backup", "restore", url, "--live", "--undo", "mistake", "--yes", "--prefix"}
+	require.Contains(t, live.requireExit(exitInvalidInput, append(arguments, "acme/")...).stderr, "--allow-lost-deletes")
+	require.Contains(t, live.requireExit(exitInvalidInput, append(arguments, "other/", "--allow-lost-deletes")...).stderr, "no key")
+	live.requireExit(exitSuccess, "purge", "wait", "mistake")
+}
+
+func TestMissingNewestChangeFilesAreReported(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	url := "file://" + directory
+	source := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	source.requireExit(exitInvalidInput, "backup", "schedule", url, "--keep", "0s")
+	source.requireExit(exitSuccess, "backup", "schedule", url)
+	require.Eventually(t, func() bool {
+		return runProto(source, new(pb.Repository), "backup", "create", url).ChangeFileCount > 0
+	}, time.Minute, time.Second)
+	source.requireExit(exitSuccess, "backup", "create", url) // Its plan lists the files, and its segment counts them.
+	source.requireExit(exitSuccess, "backup", "detach", url)
+	source.requireExit(exitSuccess, "backup", "verify", url)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "changes")))
+	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "verify", url).stderr, "change files are missing")
+	target := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, "change files are missing")
+}

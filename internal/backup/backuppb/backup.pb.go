@@ -263,8 +263,10 @@ type Summary struct {
 	HighestTimestamp uint64 `protobuf:"fixed64,5,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
 	// Exceeds the timestamp in the request ID of every write up to ledger_timestamp.
 	RequestTimestampBound uint64 `protobuf:"fixed64,6,opt,name=request_timestamp_bound,json=requestTimestampBound,proto3" json:"request_timestamp_bound,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The change streams' last sequences add up to at least this, unless files are missing.
+	ChangeSequenceSum uint64 `protobuf:"varint,7,opt,name=change_sequence_sum,json=changeSequenceSum,proto3" json:"change_sequence_sum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -335,6 +337,13 @@ func (x *Summary) GetHighestTimestamp() uint64 {
 func (x *Summary) GetRequestTimestampBound() uint64 {
 	if x != nil {
 		return x.RequestTimestampBound
+	}
+	return 0
+}
+
+func (x *Summary) GetChangeSequenceSum() uint64 {
+	if x != nil {
+		return x.ChangeSequenceSum
 	}
 	return 0
 }
@@ -1203,14 +1212,15 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
 	"\bexpiries\x18\n" +
 	" \x03(\v2 .tidemark.backup.v1.StreamExpiryR\bexpiries\x125\n" +
-	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xa7\x02\n" +
+	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xd7\x02\n" +
 	"\aSummary\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12)\n" +
 	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x127\n" +
 	"\bschedule\x18\x03 \x01(\v2\x1b.tidemark.v1.BackupScheduleR\bschedule\x12'\n" +
 	"\x0fexpired_through\x18\x04 \x01(\x06R\x0eexpiredThrough\x12+\n" +
 	"\x11highest_timestamp\x18\x05 \x01(\x06R\x10highestTimestamp\x126\n" +
-	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\"s\n" +
+	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\x12.\n" +
+	"\x13change_sequence_sum\x18\a \x01(\x04R\x11changeSequenceSum\"s\n" +
 	"\tSpanRules\x12,\n" +
 	"\x05seals\x18\x01 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x128\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\"w\n" +

@@ -283,6 +283,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeSequenceSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeSequenceSum))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RequestTimestampBound != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestTimestampBound))
@@ -1324,6 +1329,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.RequestTimestampBound != 0 {
 		n += 9
 	}
+	if m.ChangeSequenceSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeSequenceSum))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2355,6 +2363,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestTimestampBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeSequenceSum", wireType)
+			}
+			m.ChangeSequenceSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeSequenceSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4901,6 +4928,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestTimestampBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeSequenceSum", wireType)
+			}
+			m.ChangeSequenceSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeSequenceSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
