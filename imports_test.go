@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"client", "internal/node"},
 	{"internal/backup"},
 	{"internal/load", "internal/feed"},
-	{"internal/purge", "internal/access", "internal/ratelimit"},
+	{"internal/purge", "internal/access", "internal/ratelimit", "internal/hotspan"},
 	{"internal/coordinator", "internal/directory"},
 	{"internal/merge"},
 	{"internal/store", "internal/placement"},

@@ -68,15 +68,23 @@ func describeBound(key []byte) (text string, isTuple bool) {
 		return strings.TrimSuffix(text, ")") + "...)", true
 	}
 	var decodedLength int
-	for input := (decoder{remaining: key}); len(input.remaining) > 0; decodedLength = len(key) - len(input.remaining) {
+	if ends := ListElementEnds(key); len(ends) > 0 {
+		decodedLength = ends[len(ends)-1]
+	}
+	if text, isTuple := DescribeKey(key[:decodedLength]); isTuple {
+		return fmt.Sprintf("%s+%q", text, key[decodedLength:]), true
+	}
+	return DescribeKey(key)
+}
+
+// ListElementEnds returns the length of each prefix of key that is a non-empty tuple.
+func ListElementEnds(key []byte) (ends []int) {
+	for input := (decoder{remaining: key}); len(input.remaining) > 0; ends = append(ends, len(key)-len(input.remaining)) {
 		code := input.remaining[0]
 		input.remaining = input.remaining[1:]
 		if _, err := input.readElement(code, 0); err != nil {
 			break
 		}
 	}
-	if text, isTuple := DescribeKey(key[:decodedLength]); isTuple {
-		return fmt.Sprintf("%s+%q", text, key[decodedLength:]), true
-	}
-	return DescribeKey(key)
+	return ends
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/feed"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/hotspan"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/load"
@@ -91,6 +92,7 @@ type Node struct {
 	Backups     *backup.Service
 	RateLimits  *ratelimit.Enforcer
 	Feeds       *feed.Service
+	HotSpans    *hotspan.Service
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and SystemRoutes the system shards.
@@ -157,6 +159,10 @@ func Start(config Config) (*Node, error) {
 		ClusterID: config.Identity.ClusterID, MaxBufferedBytes: int(node.makeStoreOptions(config).Budgets.FeedBytes),
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Access: node.Access, Routes: node.Routes, Random: config.Random,
+	})
+	node.HotSpans = hotspan.NewService(hotspan.Options{
+		Loop: config.Loop, Executor: config.Executor, Endpoint: node.Endpoint, Random: config.Random, ListNodes: node.Directory.ListReplicaNodes,
+		SetObserver: func(observe func([]byte, *pb.Request)) { node.Store.OnRequest = observe },
 	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, RetentionPeriod: config.RetentionPeriod,

@@ -64,7 +64,7 @@ func TestMethodLevelsMatchTheManual(t *testing.T) {
 		switch service, _, _ := strings.Cut(method[1:], "/"); {
 		case strings.HasPrefix(service, "grpc."):
 			expected = security.LevelAuthenticated
-		case strings.HasSuffix(method, "Status") || method == pb.Purges_GetSettings_FullMethodName:
+		case service == "tidemark.v1.Diagnosis", strings.HasSuffix(method, "Status") || method == pb.Purges_GetSettings_FullMethodName:
 			expected = security.LevelMonitor
 		case method == pb.Formation_Probe_FullMethodName || method == pb.Formation_Join_FullMethodName:
 			expected = security.LevelNode

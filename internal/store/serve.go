@@ -32,6 +32,9 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 		return
 	}
 	local.load.RecordRequest(key, request)
+	if store.OnRequest != nil {
+		store.OnRequest(key, request)
+	}
 	store.serveOnShard(local.id, local, request, guard, respond)
 }
 

@@ -86,6 +86,8 @@ func (options *Options) getLayout() volume.Layout {
 
 // Store is the set of replicas on one node.
 type Store struct {
+	// OnRequest, unless it is nil, gets each request for a data shard with its routing key.
+	OnRequest func(key []byte, request *pb.Request)
 	// Other packages use these components directly.
 	Repair     *repair.Manager
 	Timestamps *timestamplimit.Limiter

@@ -32,6 +32,8 @@ const (
 	RetentionPolicies Gate = 3
 	// ExtendedWrites adds commit timestamps in keys and values, adds, and lists of preconditions.
 	ExtendedWrites Gate = 3
+	// RequestSamples lets a node ask its peers for their busiest key prefixes.
+	RequestSamples Gate = 3
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.

@@ -29,6 +29,7 @@ func (server *Server) RegisterServices() {
 	pb.RegisterRetentionServer(newRegistrar(retentionMethods), &retentionService{server: server, purges: purges})
 	pb.RegisterFeedServer(newRegistrar(feedMethods), &feedService{server: server})
 	pb.RegisterBackupsServer(newRegistrar(backupMethods), &backupService{server: server})
+	pb.RegisterDiagnosisServer(newRegistrar(diagnosisMethods), &diagnosisService{server: server})
 	pb.RegisterRolesServer(newRegistrar(roleMethods), &roleService{server: server})
 	pb.RegisterRateLimitsServer(newRegistrar(rateLimitMethods), &rateLimitService{server: server})
 	grpc_health_v1.RegisterHealthServer(newRegistrar(healthMethods), &healthService{poller: healthPoller{getStatus: server.getServingStatus}})
