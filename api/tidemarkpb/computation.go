@@ -16,7 +16,10 @@ const (
 	TimestampPlaceholder = "\xff\xff\xff\xff\xff\xff\xff\xff"
 	// CounterBytes is the length of a counter's value.
 	CounterBytes = 16
-	// The limits of one write.
+)
+
+// The limits of one write.
+const (
 	MaxPreconditionCount = 100
 	MaxAddCount          = 1000
 	MaxKeyOffsetCount    = 16
