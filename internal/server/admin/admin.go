@@ -195,7 +195,11 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 	if repository := cluster.Backup.Repository; repository != nil {
 		repository.Periods = repository.Periods[max(len(repository.Periods)-1, 0):]
 	}
-	cluster.BackupAgeNanoseconds = uint64(cluster.Backup.GetAge(uint64(server.Clock.GetPhysicalTime())))
+	now, err := backend.ReadOnLoop(ctx, server.Loop, server.Clock.GetPhysicalTime)
+	if err != nil {
+		return nil, err
+	}
+	cluster.BackupAgeNanoseconds = uint64(cluster.Backup.GetAge(uint64(now)))
 	cluster.Warnings = append(cluster.Warnings, listBackupWarnings(cluster.Backup)...)
 	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
 	for _, node := range nodes {
