@@ -30,9 +30,21 @@ var gateChecks = []struct {
 }{
 	{version.VersionFile, (*rollingUpgrade).checkVersionFiles},
 	{version.Backups, (*rollingUpgrade).checkBackup},
+	{version.ChangeFeeds, (*rollingUpgrade).checkFeed},
 	{version.ShardMerges, (*rollingUpgrade).checkMerge},
 	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
 	{version.ExtendedWrites, (*rollingUpgrade).checkAdd},
+}
+
+func (upgrade *rollingUpgrade) checkFeed(isEnabled bool) error {
+	from := time.Now().UnixNano()
+	err := upgrade.runTidemark("watch", "--all", "--from", fmt.Sprint(from), "--until", fmt.Sprint(from+1))
+	if isEnabled {
+		return err
+	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") && !strings.Contains(fmt.Sprint(err), "unknown service") {
+		return errors.Join(errors.New("expected a refusal of the feed"), err)
+	}
+	return nil
 }
 
 func (upgrade *rollingUpgrade) checkBackup(isEnabled bool) error {
