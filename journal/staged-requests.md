@@ -57,3 +57,34 @@ On the Xeon, a third to a half of the receiving is pure TCP acknowledgements.
 
 Prefetching did remove the misses: reads fell from 9.4 to 7.0. But the prefetcher itself took 2.5. A search of one cached index node
 takes 85 ns here, probably because the code, the branch predictor and the TLB are cold too. In this regime, only fewer instructions save time.
+
+## Results
+
+`fleet-peak` ran in three alternating rounds of 2 + 9 + 6 s on a 32-core virtual machine. "After" still had the aligned appends. The first run was the new machine's first, which is usually slow.
+
+| Version | Thousand rows/s per core | Write p99, ms | Read p50, ms | Read p99, ms |
+|---|---|---|---|---|
+| 0.7.0 | 17.7, 20.4, 20.8 | 43.5, 28.2, 24.3 | 7.1, 6.9, 6.6 | 31.1, 16.6, 13.5 |
+| After | 20.8, 20.6, 22.0 | 27.7, 29.4, 22.4 | 6.8, 7.0, 5.9 | 15.9, 17.0, 11.9 |
+| And [early sends to peers](../experiments/early-sends/README.md) | 20.8, 20.4, 21.2 | 26.8, 27.0, 23.2 | 5.9, 5.8, 5.5 | 14.1, 14.9, 11.7 |
+
+The gain of 2% is within the spread, and 27,000 at 25 / 10 is missed. Early sends save a read about 1 ms for up to 4% of the CPU. They have not run in the simulation, and are not adopted.
+
+The `saturated` shapes ran in two alternating rounds of 1 + 3 + 3 s, with the servers and the generator on the same six Xeon cores of a busy machine.
+
+| Thousand rows/s per core | Tidemark, 200 clients | PostgreSQL 18.6 | Ratio |
+|---|---|---|---|
+| `3-reads` | 23.0, 29.1 | 7.8, 8.9 | 3.13 |
+| `7-reads` | 13.5, 16.1 | 4.5, 5.3 | 3.01 |
+| `cold-channels` | 41.3, 48.0 | 29.3, 40.8 | 1.27 |
+| `gets` | 25.5, 25.4 | 19.3, 26.0 | 1.12 |
+| `hot-channel` | 37.7, 41.6 | 15.2, 11.8 | 2.93 |
+| `incompressible` | 40.7, 36.2 | 15.9, 13.6 | 2.61 |
+| `long-keys` | 33.3, 26.3 | 13.4, 10.7 | 2.48 |
+| `messaging` | 43.9, 33.2 | 15.8, 13.8 | 2.61 |
+| `older-pages` | 36.4, 31.3 | 13.6, 11.8 | 2.66 |
+| `one-row` | 27.6, 22.0 | 11.2, 10.8 | 2.26 |
+| `random-keys` | 44.4, 34.9 | 16.3, 14.7 | 2.56 |
+| `small-deletes` | 30.9, 33.4 | 18.3, 22.3 | 1.58 |
+
+The geometric mean is 2.24, against a target of 4. In `gets`, the kernel alone takes 8 µs per call; twice PostgreSQL would allow 11 in all.
