@@ -11,7 +11,10 @@ import (
 	"path"
 	"sort"
 	"strings"
+	"syscall"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -53,6 +56,12 @@ func selectNames(names []string, after string, maxCount int) []string {
 	return names[:min(len(names), maxCount)]
 }
 
+// IsInvalidLocation reports whether err means that the store's URL names neither an existing bucket nor a possible directory.
+func IsInvalidLocation(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code == minio.NoSuchBucket || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
 // ParseURL returns the canonical form of a store's URL. Its errors omit the text, which may hold credentials by mistake.
 func ParseURL(text string) (*url.URL, error) {
 	parsed, err := url.Parse(text)
@@ -67,6 +76,8 @@ func ParseURL(text string) (*url.URL, error) {
 		return len(values) == 1 && (name == "endpoint" || name == "region")
 	})
 	switch {
+	case strings.ContainsRune(parsed.Path, 0):
+		return nil, errors.New("the path of the repository's URL contains a NUL byte")
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.User == nil && parsed.RawQuery == "" && canonical.Path != "/":
 	case parsed.Scheme != "s3" || parsed.Host == "" || parsed.Port() != "":
 		return nil, errors.New("the repository's URL is neither file:///ABSOLUTE/PATH nor s3://BUCKET/PREFIX")
@@ -74,6 +85,8 @@ func ParseURL(text string) (*url.URL, error) {
 		return nil, errors.New("an s3 URL may have only the parameters endpoint and region; credentials come from the environment")
 	case endpointError != nil || endpoint.String() != "" && !isEndpoint(endpoint):
 		return nil, errors.New("the endpoint of the s3 URL is neither https://HOST[:PORT] nor http://HOST[:PORT]")
+	case s3utils.CheckValidBucketName(parsed.Host) != nil:
+		return nil, fmt.Errorf("the bucket of the s3 URL is invalid: %w", s3utils.CheckValidBucketName(parsed.Host))
 	}
 	return canonical, nil
 }

@@ -40,17 +40,27 @@ func Open(store objectstore.Store) (*Repository, error) {
 // OpenWithID is Open for a repository that must have repositoryID, unless that is zero.
 func OpenWithID(store objectstore.Store, repositoryID uint64) (*Repository, error) {
 	opened, err := Open(store)
-	if err == nil && repositoryID != 0 && opened.GetID() != repositoryID {
+	if repositoryID == 0 { // The location of a known repository may return after an outage.
+		err = convertLocationError(err)
+	} else if err == nil && opened.GetID() != repositoryID {
 		err = fmt.Errorf("%w: it has the ID %x, expected %x", ErrInvalid, opened.GetID(), repositoryID)
 	}
 	return opened, err
+}
+
+// convertLocationError makes the error of a mistyped URL match ErrInvalid.
+func convertLocationError(err error) error {
+	if objectstore.IsInvalidLocation(err) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return err
 }
 
 // Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer.
 func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, error) {
 	names, err := store.ListDirectory("", "", objectstore.Unlimited)
 	if err != nil {
-		return nil, err
+		return nil, convertLocationError(err)
 	}
 	if !slices.Contains(names, markerName) {
 		// A mount point has lost+found, and an interrupted call may have left a temporary file.
