@@ -15,6 +15,7 @@ contents:
   - {src: packaging/tidemark.service, dst: /lib/systemd/system/tidemark.service}
   - {src: packaging/tidemark.yaml, dst: /etc/tidemark/tidemark.yaml, type: config|noreplace}
   - {src: packaging/alerts.yaml, dst: /usr/share/tidemark/alerts.yaml}
+  - {src: packaging/dashboard.json, dst: /usr/share/tidemark/dashboard.json}
   - {src: "api/tidemarkpb/*.proto", dst: /usr/share/tidemark/api/tidemarkpb/}
   - {src: docs, dst: /usr/share/doc/tidemark/docs, type: tree}
   - {src: README.md, dst: /usr/share/doc/tidemark/README.md}
