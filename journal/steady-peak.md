@@ -27,6 +27,7 @@ The last error of each such run was a default cutoff that was not fixed within 2
 
 An erasure now merges a table that would need more than one hole per 64 KiB for its overwritten and point-deleted rows. Each remaining hole is written back
 and followed by a pause of its own length. A successful flush removes no file. These three were not measured apart, and all rows below have them.
+Since those runs, a hole of under 1 ms has no pause: with it, `BenchmarkErasure/retention` took 89 s instead of 30. That benchmark's random point deletes are still revised, at 61%.
 
 | 30 s after 90 s | CPU | p99 | Compaction bytes per row | Errors |
 |---|---|---|---|---|

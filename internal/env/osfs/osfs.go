@@ -159,7 +159,10 @@ func (handle file) PunchHole(offset, length int64) error {
 			return err
 		}
 		offset = stepEnd
-		time.Sleep(time.Since(startTime))
+		// An idle runtime rounds a shorter sleep up to a millisecond, which would multiply the time for many small holes.
+		if elapsed := time.Since(startTime); elapsed >= time.Millisecond {
+			time.Sleep(elapsed)
+		}
 	}
 	return nil
 }
