@@ -38,6 +38,19 @@ receipts up to its timestamp are published. A receipt waits only if it overlaps 
 - Without change files, all spans need one timestamp. With a history of 100 ms, 5 of 40 seeds restarted their base forever, and filled the repository.
   The second attempt now takes an expiring hold.
 - The ledger can outlive a receipt whose name a later purge has taken, so a restore omits the names that may have expired.
+- Only checkpoints recorded change files, so a repository that lacked the newest ones restored an earlier time without an error. Each segment now counts them.
+
+A scheduled base takes no hold. On slow simulated machines with a history of 100 ms, 4 of 700 seeds never finished one; those machines now get 1 s.
+
+## Speed
+
+One run of `benchmarks/backup TIDEMARK DIRECTORY 15 5000` had five nodes and 1,021 MB of rows. The nodes and the repository were in memory, on one shared machine
+with a load average of 15. An earlier run, with 473 MB and a load average of 79, reached 113 and 21 MB/s per node. Neither used S3.
+
+| | Time | MB/s per node | MB per CPU second |
+|---|---|---|---|
+| Base, without a rate limit | 0.7 s | 311 | 202 |
+| Restore | 4.4 s | 47 | 39 |
 
 ## Tried in the first version
 
