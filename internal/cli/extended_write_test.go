@@ -40,7 +40,7 @@ func TestBatchRefusesBadTimestampsAddsAndPreconditions(t *testing.T) {
 	}
 	named := runner.runWithInput(`{"op": "delete", "key": "a"}`+"\n"+`{"op": "add", "key": "b", "delta": 1}`, "batch", "-", "--name", "n")
 	require.Equal(t, exitInvalidInput, named.exitCode)
-	require.Empty(t, runner.requireExit(exitSuccess, "scan", "--all", "--output", "json").stdout)
+	require.Equal(t, []any{}, runJSON[map[string]any](runner, "scan", "--all")["rows"])
 
 	runner.requireExit(exitSuccess, "put", "a", "text")
 	runner.requireExit(exitPreconditionFailed, "add", "a", "1")
