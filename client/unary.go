@@ -96,6 +96,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	fence, sealSpans := pb.FindFenceField(request)
+	var outdated outdatedNodes
 	for timeout, mayHaveApplied := getFirstAttemptTimeout(request), false; ; {
 		if fence != nil && *fence == nil {
 			var err error
@@ -119,6 +120,9 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		if client.getTime()-startTime >= timeout {
 			timeout *= 2
 		}
+		if refusal := outdated.recordFailure(client, addresses[index], err); refusal != nil && !mayHaveApplied {
+			return nil, refusal
+		}
 		// The addresses that were tried go last, after any that the client has learned since.
 		addresses = slices.Concat(addresses[index+1:], slices.DeleteFunc(client.listRouteAddresses(), func(address string) bool {
 			return slices.Contains(addresses, address)
@@ -137,7 +141,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		}
 		if failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			// A change of several shards or records can fail after its first effect.
-			mayHaveApplied = mayHaveApplied || fence != nil && receiver.Addr != nil && !recipient.IsMismatch(err)
+			mayHaveApplied = mayHaveApplied || fence != nil && receiver.Addr != nil && !recipient.IsMismatch(err) && !isUnknownMethod(err)
 			if failure.cause = client.waitForDelay(ctx, purgeRetryDelay); failure.cause == nil {
 				continue
 			}

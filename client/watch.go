@@ -124,6 +124,7 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 		return &Error{Code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, Message: message, cause: ErrClusterReplaced}
 	}
 	var addresses []string
+	var outdated outdatedNodes
 	startDeadline := client.getTime() + client.options.Timeout
 	for delay := minWatchRetryDelay; ; addresses, delay = addresses[1:], min(2*delay, maxWatchRetryDelay) {
 		if len(addresses) == 0 {
@@ -135,6 +136,9 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 			return nil
 		}
 		client.reportMismatch(addresses[0], err)
+		if refusal := outdated.recordFailure(client, addresses[0], err); refusal != nil && !watch.hasResolved {
+			return refusal
+		}
 		failure := decodeFailure(err)
 		if failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE && failure.Code != pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			return failure
