@@ -92,6 +92,7 @@ func TestUnaryCallsOnAnyNode(t *testing.T) {
 
 func TestHealthAndMetricsFollowTheNode(t *testing.T) {
 	t.Parallel()
+	repositoryDirectory := t.TempDir()
 	cluster, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: 3, MemoryBytes: 768 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
@@ -120,6 +121,10 @@ func TestHealthAndMetricsFollowTheNode(t *testing.T) {
 	metrics := waitForPage(t, node, "/metrics", http.StatusOK, "tidemark_erasure_lag_seconds")
 	require.Contains(t, metrics, `tidemark_request_duration_seconds_count{operation="write"} 1`+"\n")
 	require.Contains(t, metrics, `tidemark_request_errors_total{code="invalid_argument",operation="get"} 1`+"\n")
+	var output strings.Builder
+	backupArguments := []string{"backup", "create", "file://" + repositoryDirectory, "--endpoints", node.Address}
+	require.Zero(t, cli.Run(backupArguments, strings.NewReader(""), &output, &output), &output)
+	metrics = waitForPage(t, node, "/metrics", http.StatusOK, "tidemark_backup_age_seconds")
 	for _, path := range []string{"../../packaging/alerts.yaml", "../../docs/monitoring.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
