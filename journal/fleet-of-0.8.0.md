@@ -52,3 +52,23 @@ A mistake: the power loss also ended the echo servers and the metric samplers, s
 3. Does a restore onto 120 nodes have a serial step?
 
 The cluster starts with 0.7.0 and is upgraded under load, which compares both releases on the same machines.
+
+## Release 0.8.0
+
+[The manual](../docs/performance-fleet.md#120-servers) has the tables. The generators had four cores instead of three, and these machines were
+less contended, so the two runs are not comparable. The checker compared 126 million writes and 116 million reads, and found no violation.
+The build had a longer batch interval for heavily loaded nodes, which was [withdrawn](pacing.md) afterwards.
+
+- **On the same machines, 0.7.0 is equal:** 10,870 rows/s per core, reads 13 / 45 ms, writes 21 / 56 ms, echo 3.3 / 16 ms.
+- **The upgrade failed no call,** although a whole zone restarted at a time, 15 s apart. The longest write took 0.5 s on the median generator.
+- **After the power loss no call was refused as overload.** Service resumed 6 s after the start, and was normal after 16 s.
+- **The zone's return cost 1.2 s instead of 1.9 s, but its loss 2.8 s instead of 1.1 s,** in two waves 4 s apart. The cause is unknown;
+  the backup and the feed ran only this time.
+- **Leaderships still move** 14 to 26 times per second without a fault. A machine that lost 59% of its time kept a full share, with commits of 87 ms.
+- **The backup and the feed cost 16% of the rows per core,** against under 9% on one machine. The phases did not alternate, and flushes
+  began between them, so this is an upper estimate.
+- **The first base** stored 72 million rows (8.7 GiB) within 34 s. Afterwards the newest restorable time was at most 17 s old, also while the zone was cut off.
+  **After the power loss, some spans stayed uncovered for 70 s;** their change files then left no gap.
+- **The worst feed stalled for the whole 25 s of the zone's outage,** and for 7 s when one machine was lost. The median one lagged by 3 s and 0.8 s.
+- **The restored cluster had the source's count at that time,** 138,684,768 rows. The rows themselves were not compared. Of its 21 progress
+  lines, three were for splitting, seven for the first 94%, and ten for the last 1%, so a few spans set the duration.

@@ -103,3 +103,24 @@ Four-core virtual machines, each with 375 replicas and 3,917 rows/s, under 200 c
   The cause is not known.
 - System calls take nearly half of a server's CPU. Sending responses and first touching the growing heap take about a fifth each, and
   submitting log writes a tenth.
+
+## Nine servers at the fleet's rate
+
+Each server has the fleet's share of the load: 375 replicas and 3,917 rows/s. Ten more machines run 200 clients, without TLS. The
+two versions alternated, with [these commands](../docs/measuring.md#separate-machines), 15 s of preload, 50 s of warm-up and 20 s of measurement.
+Latencies are the median generator's. No call failed.
+
+| Three runs | Rows/s per core | Write p99, ms | Read p99, ms |
+|---|---|---|---|
+| After 0.1.0 | 7,860 to 8,060 | 50 to 82 | 29 to 64 |
+| Release 0.1.0 | 4,420 to 4,510 | 72 to 78 | 44 to 53 |
+
+**The targets are missed:** 12,000 rows/s per core, at 25 and 10 ms. Runs with a shorter warm-up had [a worse tail](#nine-servers), up to 158 and 126 ms.
+
+## Five machines with power loss
+
+Five servers with `--memory 2GiB` took `tidemark workload run --rate 8000 --clients 8 --tenants 1000 --duration 130s`, once. A power loss drops unsynced writes
+and the witness. One machine lost power, then two, and then all five three times, each time for 3 s.
+
+The checker compared 555,964 writes and 508,974 reads, and `tidemark verify` found the replicas equal. The longest write took 6.7 s. Five of
+229 purges were refused with a [cutoff timeout](../docs/semantics.md#choosing-the-cutoff), and no other call failed.

@@ -7,6 +7,13 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
+| On [120 machines](fleet-of-0.8.0.md), change files of some spans resumed 70 s after a power loss, `backup list` took 46 s then, and a feed stalled throughout a zone's outage. Each seen once. | `backup/`, `feed/` |
+| A restore reads every change file since the base for each span, so days of changes may take far longer than an hour. | `backup/` |
+| A repository without its newest change file passes `backup verify`, and restores an earlier time. Seen. | `backup/` |
+| A `recover` that loses the command that opened a restored shard leaves that shard closed. | `backup/` |
+| Two failures just as a follower discards its outdated tables can leave it without a snapshot. | `store/outdated_tables.go` |
+| Blocked forwarded reads can fill a shard's read window, and delay its other reads. | `coordinator/` |
+| `local start` fails on a full disk, because it rewrites `cluster.json`. Seen. | `local/` |
 | After a pause under 1,000 clients, the p99 stayed 87 times the normal one in one run of three, on a contended host. | `routing/prober.go` |
 | `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fails on one of twelve other seeds, so leaderships can still flap on equally slow disks. | `liveness/` |
 | A node that was stopped half of the time kept leading, in one run on a busy machine. | `liveness/` |
