@@ -70,15 +70,17 @@ func runErasure(harness *Harness) {
 }
 
 // putValues writes a new value under each key, in one write, and requires that a majority's files hold it.
-func (run *erasureRun) putValues(keys ...string) {
-	var batch client.Batch
+func (run *erasureRun) putValues(keys ...string) { run.putValuesInBatch(&client.Batch{}, keys...) }
+
+// putValuesInBatch is putValues with the operations of batch in the same write.
+func (run *erasureRun) putValuesInBatch(batch *client.Batch, keys ...string) {
 	for _, key := range keys {
 		for range 16 {
 			run.values[key] = binary.LittleEndian.AppendUint64(run.values[key], run.Random.Uint64())
 		}
 		batch.Put([]byte(key), run.values[key])
 	}
-	_, err := run.Client.Write(run.Context, &batch)
+	_, err := run.Client.Write(run.Context, batch)
 	run.RequireNoError(err, "write the values")
 	for _, key := range keys {
 		if paths := run.findFiles(key); len(paths) < 3 {
@@ -90,6 +92,7 @@ func (run *erasureRun) putValues(keys ...string) {
 const revisedKey = "erasure/b/large/0500/purged"
 
 // putLargeTable surrounds revisedKey with so many rows that its erasure replaces only its block.
+// It uses one write, because a flush between two writes would put revisedKey in a separate table.
 func (run *erasureRun) putLargeTable() {
 	var batch client.Batch
 	for row := range 1000 {
@@ -99,9 +102,7 @@ func (run *erasureRun) putLargeTable() {
 		}
 		batch.Put(fmt.Appendf(nil, "erasure/b/large/%04d", row), value)
 	}
-	_, err := run.Client.Write(run.Context, &batch)
-	run.RequireNoError(err, "write the rows of a large table")
-	run.putValues(revisedKey)
+	run.putValuesInBatch(&batch, revisedKey)
 }
 
 func (run *erasureRun) eraseFromLargeTable() {
