@@ -177,6 +177,8 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 		directory.balancer.HandleOffer(request.Offer, respond)
 	case request.CheckVersion != 0 || request.PinVersion != 0:
 		directory.handleVersionRequest(request, respondWithError)
+	case request.SaveRecords:
+		directory.saveCurrentRecords(respondWithError)
 	case request.Drain != nil:
 		directory.handleDrain(request.Drain, respondWithError)
 	default:

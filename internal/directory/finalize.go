@@ -19,6 +19,27 @@ func (directory *Directory) FinalizeVersion(target uint32, rolesCheck *Change, d
 	directory.requestFinalization(&directorypb.ServiceRequest{FinalizeVersion: target, Change: rolesCheck}, done)
 }
 
+// AnnounceVersion follows FinalizeVersion. It calls done once each node that answers has saved the cluster version, and so
+// refuses no gated call, even after a restart. The others receive the version with their next report.
+func (directory *Directory) AnnounceVersion(done func()) {
+	var nodeIDs []uint32
+	for _, node := range directory.listExpectedNodes() {
+		nodeIDs = append(nodeIDs, uint32(node))
+	}
+	if len(nodeIDs) == 0 {
+		done()
+		return
+	}
+	makeRequest := func() *directorypb.AgentRequest { return &directorypb.AgentRequest{SaveRecords: true} }
+	directory.callAgents(nodeIDs, makeRequest, func(*pb.Error) { done() })
+}
+
+func (directory *Directory) saveCurrentRecords(done func(*pb.Error)) {
+	directory.SyncRecords(func(failure *pb.Error) {
+		directory.cacheFile.save(func(error) { done(failure) }) // A failed write is logged and repeated.
+	})
+}
+
 // requestFinalization repeats request for as long as the service lacks only pins. It has then checked the caller's roles.
 func (directory *Directory) requestFinalization(request *directorypb.ServiceRequest, done func(*pb.Error)) {
 	directory.changeRecords(request, func(failure *pb.Error) {

@@ -85,7 +85,11 @@ func (service *adminService) FinalizeVersion(ctx context.Context, request *pb.Fi
 	return backend.CallWithRolesCheck(ctx, service.server.Backend, pb.Admin_FinalizeVersion_FullMethodName,
 		func(rolesCheck *directory.Change, done func(*pb.FinalizeVersionResponse, *pb.Error)) {
 			service.server.Node.Directory.FinalizeVersion(request.Version, rolesCheck, func(failure *pb.Error) {
-				done(&pb.FinalizeVersionResponse{}, failure)
+				if failure != nil {
+					done(nil, failure)
+					return
+				}
+				service.server.Node.Directory.AnnounceVersion(func() { done(&pb.FinalizeVersionResponse{}, nil) })
 			})
 		})
 }

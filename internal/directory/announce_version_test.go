@@ -1,0 +1,21 @@
+package directory_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+)
+
+func TestEveryNodeRestartsWithTheAnnouncedVersion(t *testing.T) {
+	cluster := newUpgradedCluster(t)
+	require.Nil(t, cluster.finalizeUpgrade())
+	cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.AnnounceVersion(func() { done(nil) }) })
+	cluster.killNodes(cluster.nodes...)
+	for _, target := range cluster.nodes {
+		require.NoError(t, cluster.startNode(target))
+		require.EqualValues(t, 2, target.Directory.GetClusterVersion())
+	}
+}
