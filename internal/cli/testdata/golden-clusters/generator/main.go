@@ -110,6 +110,9 @@ func main() {
 	if exec.Command(binary, "limit", "--help").Run() == nil { // Merges and rate limits begin with format version 7.
 		generator.writeMergeAndLimit()
 	}
+	if exec.Command(binary, "retention", "--help").Run() == nil { // These begin with cluster version 3.
+		generator.writePoliciesAndComputedRows()
+	}
 	generator.writeSettings(pb.NewPurgesClient(connection))
 	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", "row/")
 	generator.recordCommand([]string{"seals"}, "", "seal", "list")
@@ -261,6 +264,19 @@ func (generator *generator) writeMergeAndLimit() {
 	}
 	generator.runCommand("", "limit", "set", "--prefix", "limited/", "--rows-per-second", "1000")
 	generator.recordCommand([]string{"limits"}, "", "limit", "list")
+}
+
+func (generator *generator) writePoliciesAndComputedRows() {
+	generator.runCommand("", "retention", "set", "--prefix", "row/13/", "--keep", "forever", "--yes")
+	generator.runCommand("", "retention", "set", "--prefix", "row/", "--keep", "50y", "--yes")
+	generator.recordCommand([]string{"policies"}, "", "retention", "list", "--prefix", "row/")
+	for _, counterKey := range []string{"row/55/count", "row/05/count"} { // The second is on another shard than the put.
+		batch := fmt.Sprintf(`{"op": "put", "key": "row/55/stamped/", "value": "stamped", "append_timestamp": true}
+{"op": "add", "key": %q, "delta": 3}
+{"op": "require", "key": "row/55/absent-1", "if_absent": true}
+{"op": "require", "key": "row/55/absent-2", "if_absent": true}`, counterKey)
+		generator.recordCommit(generator.runCommand(batch, "batch", "-"))
+	}
 }
 
 func (generator *generator) writeSettings(purges pb.PurgesClient) {
