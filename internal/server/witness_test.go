@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/virtualtime"
 )
 
 func makeWitnessPath(t *testing.T, parentDirectory string) string {
@@ -53,7 +54,7 @@ func TestWitnessOnADiskIsIgnored(t *testing.T) {
 func TestRemovedOrReplacedWitnessIsCreatedAgain(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {
 		path := makeWitnessPath(t, raftlog.WitnessDirectory)
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var output bytes.Buffer

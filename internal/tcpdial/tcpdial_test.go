@@ -6,10 +6,11 @@ import (
 	"net"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/virtualtime"
 )
 
 // newPath returns a path that loses the attempts of the first outage, and answers the others after roundTrip.
@@ -32,7 +33,7 @@ func newPath(outage, roundTrip time.Duration) func(context.Context) (net.Conn, e
 
 func TestDialEndsSoonAfterAnOutageAndOutlastsASlowPath(t *testing.T) {
 	for _, test := range []struct{ outage, roundTrip time.Duration }{{9050 * time.Millisecond, time.Millisecond}, {0, 3 * attemptTimeout}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			startTime := time.Now()
 			_, err := runAttempts(t.Context(), newPath(test.outage, test.roundTrip))
 			require.NoError(t, err)
@@ -42,7 +43,7 @@ func TestDialEndsSoonAfterAnOutageAndOutlastsASlowPath(t *testing.T) {
 }
 
 func TestDialEndsWithItsContextOrARefusal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := runAttempts(ctx, newPath(time.Hour, 0))
@@ -53,7 +54,7 @@ func TestDialEndsWithItsContextOrARefusal(t *testing.T) {
 }
 
 func TestDialClosesItsOtherConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		peers := make(chan net.Conn, 2)
 		_, err := runAttempts(t.Context(), func(context.Context) (net.Conn, error) {
 			time.Sleep(attemptInterval * 3 / 2)

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/virtualtime"
 	"github.com/wilvane/tidemark/tuple"
 )
 
@@ -83,7 +83,7 @@ func TestCheckerCoversEveryShape(t *testing.T) {
 }
 
 func TestBurstsMultiplyTheRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		config := NewConfig()
 		config.TenantCount, config.Rate, config.BurstFactor, config.BurstPeriod = 20, 2000, 5, 2*time.Second
 		var rates []float64
@@ -107,7 +107,7 @@ func (database *delayingDatabase) StartWrite(ctx context.Context, write *Write, 
 }
 
 func TestEachCallerHasOneCallInFlight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		config := NewConfig()
 		config.TenantCount, config.Profile, config.CallerCount = 20, ProfileIngest, 16
 		database := &delayingDatabase{}

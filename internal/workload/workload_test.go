@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/virtualtime"
 	"github.com/wilvane/tidemark/tuple"
 )
 
@@ -159,7 +159,7 @@ func newTestConfig() Config {
 // In real time, a checker on a busy machine would drop tenants.
 func TestCorrectDatabasePassesTwice(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, testCorrectDatabase)
+	virtualtime.RunTest(t, testCorrectDatabase)
 }
 
 func testCorrectDatabase(t *testing.T) {
@@ -217,7 +217,9 @@ func (database *stallingDatabase) StartWrite(ctx context.Context, write *Write, 
 	database.memoryDatabase.StartWrite(ctx, write, done)
 }
 
-func TestRunMeasuresLatencyFromTheScheduledStart(t *testing.T) { synctest.Test(t, testStalledRun) }
+func TestRunMeasuresLatencyFromTheScheduledStart(t *testing.T) {
+	virtualtime.RunTest(t, testStalledRun)
+}
 
 func testStalledRun(t *testing.T) {
 	config := NewConfig()

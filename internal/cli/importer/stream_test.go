@@ -8,13 +8,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/virtualtime"
 )
 
 // generateRows yields rowCount rows of 1,000 bytes with keyCount distinct keys, and then finalError if it is not nil.
@@ -43,7 +43,7 @@ func newTestLoader(bytesPerSecond int64, serveBatch func([]client.Row) error) *l
 func TestBatchesOverlapUnlessTheyShareAKey(t *testing.T) {
 	const rowCount = FirstBatchRowCount + 1
 	for keyCount, expectedOrder := range map[int][]client.Timestamp{rowCount: {FirstBatchRowCount, 0}, rowCount - 1: {0, FirstBatchRowCount}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			var mutex sync.Mutex
 			var order []client.Timestamp
 			shared := newTestLoader(0, func(rows []client.Row) error {
@@ -60,7 +60,7 @@ func TestBatchesOverlapUnlessTheyShareAKey(t *testing.T) {
 }
 
 func TestBlockedClusterBoundsTheRowsThatAreRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		errOutage, readCount := errors.New("outage"), 0
 		shared := newTestLoader(0, func(rows []client.Row) error {
 			if rows[0].Timestamp != FirstBatchRowCount {
@@ -83,7 +83,7 @@ func TestBlockedClusterBoundsTheRowsThatAreRead(t *testing.T) {
 
 func TestRowsBeforeABadLineAreLoadedAtTheGivenRate(t *testing.T) {
 	for _, bytesPerSecond := range []int64{100, 100_000} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			errBadLine, startTime := errors.New("bad line"), time.Now()
 			shared := newTestLoader(bytesPerSecond, func([]client.Row) error { return nil })
 			require.ErrorIs(t, shared.loadStream(t.Context(), generateRows(5000, 5000, errBadLine), client.LoadOptions{}, true), errBadLine)

@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/virtualtime"
 )
 
 // countTurnsBefore queues stalledCount connections of one user, and then one of user. It returns how many of the
 // former hold the only slot before the latter does. A stalled connection holds it for SlotInterval.
 func countTurnsBefore(t *testing.T, stalledCount int, user string) (turnCount int) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		inbound, isLast := newInboundBudget(1), make(chan bool)
 		for index := range stalledCount + 1 {
 			go func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/virtualtime"
 )
 
 // startStalledReceives occupies the turns of method with requests that never arrive.
@@ -51,7 +52,7 @@ func TestUnfinishedMultiGetsDelayNoCutoff(t *testing.T) {
 func TestWaitingReadOutlastsOneOverflow(t *testing.T) {
 	for method, expectedCount := range map[string]int{pb.KeyValue_Write_FullMethodName: 1, pb.KeyValue_Get_FullMethodName: 2} {
 		guard := StartNodeServer(t, nil, false).methods[method]
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			// Limits of zero give no turn.
 			connection, result := &MeteredConnection{overflow: make(chan struct{})}, make(chan error, 1)
 			go func() { result <- connection.receiveUnary(t.Context(), guard, nil) }()
