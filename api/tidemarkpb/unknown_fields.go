@@ -73,6 +73,9 @@ func (write *WriteRequest) discardUnknownFields() {
 	if write.Purge != nil {
 		DiscardUnknownFields(write.Purge.ProtoReflect())
 	}
+	if write.Plan != nil {
+		DiscardUnknownFields(write.Plan.ProtoReflect())
+	}
 	if write.SealChange != nil {
 		DiscardUnknownFields(write.SealChange.ProtoReflect())
 	}
