@@ -77,15 +77,16 @@ func TestRepairWaitsForDelayAndReplacesOnlyLostReplicas(t *testing.T) {
 
 	cluster.nodes[6].IsLeaving = true
 	plan := MakePlan(Input{Topology: cluster.getTopology(), Shards: cluster.shards, Layout: cluster.layout})
-	receivedCounts := map[identity.NodeID]int{}
+	receivedCounts, maxReceivedCount := map[identity.NodeID]int{}, 0
 	for _, move := range plan.Moves {
 		step, _ := cluster.getTopology().GetNextStep(move.Descriptor, 0, move.Target)
 		require.Equal(t, identity.NodeID(7), step.Replaces.GetNode())
 		require.Equal(t, 1, move.Target.countMissing(GetVoters(move.Descriptor)))
 		receivedCounts[step.Add]++
-		require.LessOrEqual(t, receivedCounts[step.Add], repairBudget/maxMoveCost)
+		maxReceivedCount = max(maxReceivedCount, receivedCounts[step.Add])
 	}
-	require.NotEmpty(t, plan.Moves)
+	require.Greater(t, maxReceivedCount, 2, "a repair exceeds moveBudget")
+	require.LessOrEqual(t, maxReceivedCount, 8)
 	cluster.settle()
 	t.Logf("lost %d, steps %d", lostCount, cluster.stepCount)
 	cluster.requirePlaced(2)
