@@ -163,7 +163,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Tests that pass on a busy machine](reliable-tests.md)
 - [Test results of release 0.1.0](results-of-0.1.0.md)
 - [Test results before release 0.2.0](results-of-0.2.0.md)
-- [Performance runs before release 0.2.0](past-performance-runs.md)
+- [Performance runs before release 0.2.0, and of 853ecdd](past-performance-runs.md)
 - [Review of replication and the cutoff fence](replication-review.md)
 - [Contradictions in the manual](contradictions.md)
 - [Untried leads](untried-leads.md)

@@ -1,4 +1,4 @@
-# Performance runs before release 0.2.0
+# Performance runs before release 0.2.0, and of 853ecdd
 
 The latency targets were a p99 of 25 ms for writes and 10 ms for reads. [The manual](../docs/performance.md) has the current figures.
 
@@ -114,3 +114,70 @@ CPU time per row over all five replicas, for the median `peak` run. A write call
 
 The roofline counts only moving and compressing bytes. In a node's profile, system calls take 21 to 24%, prefetching 5 to 6% and
 compression 4%. No other function exceeds 4%.
+
+## Later: 853ecdd against 0.5.0
+
+These runs did not alternate with those above or with those in the manual.
+
+### Method
+
+Commit 853ecdd and release 0.5.0 (0e3393e) alternated for three rounds on a virtual machine that ran nothing else: 32 AMD EPYC vCPUs
+shared by servers and generator, loopback, no TLS, and **one** virtual disk. Each round ran these points in order, with random seeds:
+
+```sh
+go build -o bin/ ./cmd/tidemark ./benchmarks/measure
+bin/measure POINT --servers EXECUTABLE --seed $RANDOM --preload 1s --warm-up 4s --duration 6s    # durations from the table
+```
+
+| [Point](../docs/measuring.md#operating-points) | Nodes | Load | Preload + warm-up + duration, s |
+|---|---|---|---|
+| `saturated` | 5 | 1,024 calls in flight | 1 + 4 + 6 |
+| `light` | 5 | 10,000 rows/s | 1 + 8 + 8 |
+| `bursts` | 5 | 40,000 rows/s, and 200,000 for 1 s in 10 | 2 + 8 + 10 |
+| `fleet-rate` | 20 | 78,000 rows/s | 4 + 15 + 12 |
+| `fleet-peak` | 9 | 176,000 rows/s | 4 + 10 + 10 |
+| `peak` | 5 | 250,000 rows/s | 0 + 95 + 20 |
+
+- **The runs are shorter than the points' defaults,** and the data fits in memory. Only `peak` outlasts its retention and history, but not its erasure deadline.
+- Each version runs its own generator. That of 0.5.0 inflates its `bursts` latency, so that difference does not measure the servers.
+- The host was contended. The vCPUs waited for it 163, 25 and 10 s in the rounds of 0.5.0, and 70, 13 and 36 s in those of 853ecdd. A round used 4,000 to 4,300 CPU seconds.
+- Later commits are unmeasured. They include a prefetch fix and a lower threshold for splits by load.
+
+### Results
+
+Cells are medians of three runs, with ranges in brackets. The checker found no violation. One `peak` run of 853ecdd had 3 errors; all other runs had none.
+
+| Point | Version | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|---|
+| `fleet-rate` | 853ecdd | 13,300 (13,140-13,780) | 11.2; 17.8 (17.8-18.4) | 4.5; 9.0 (8.8-9.2) |
+| | 0.5.0 | 10,170 (9,550-10,720) | 11.8; 34 (31-36) | 5.3; 13.5 (12.6-19.1) |
+| `fleet-peak` | 853ecdd | 20,500 (20,270-20,740) | 13.9; 26.1 (25.2-27.8) | 6.7; 15.1 (14.3-16.6) |
+| | 0.5.0 | 20,100 (17,890-20,590) | 17.4; 44 (44-216) | 8.3; 33 (32-189) |
+| `peak` | 853ecdd | 28,970 (23,650-30,410) | 30.7; 1,679 (236-1,769) | 9.7; 1,237 (17-1,753) |
+| | 0.5.0 | 32,790 (30,120-33,060) | 16.1; 145 (59-168) | 7.1; 48 (34-249) |
+| `bursts` | 853ecdd | 22,480 (22,100-26,140) | 11.4; 42 (24-57) | 4.7; 31 (16-40) |
+| | 0.5.0 | 23,020 (20,070-24,130) | 13.1; 332 (272-340) | 4.8; 299 (253-311) |
+| `light` | 853ecdd | 7,810 (7,520-8,090) | 4.1; 7.7 (6.6-11.8) | 1.2; 2.9 (2.4-4.4) |
+| | 0.5.0 | 9,650 (9,340-10,650) | 7.0; 13.2 (12.5-14.0) | 2.0; 3.8 (3.5-4.2) |
+| `saturated` | 853ecdd | 28,030 (27,470-30,610) | 9.0; 17.0 (16.8-17.8) | 4.4; 8.5 (8.4-9.3) |
+| | 0.5.0 | 26,000 (21,250-26,030) | 11.9; 29 (24-36) | 5.6; 17.4 (13.8-20.7) |
+
+`saturated` stores 141,000 rows/s (139,000-144,000), against 107,000 (105,000-119,000). Two points are **worse than in 0.5.0**:
+
+- **`peak`** stores 12% fewer rows per core, and both p99 latencies exceeded 1 s in two of three runs. With [the later fixes](steady-peak.md),
+  one run of 120 + 60 s had 30,850 at 46 / 10.9 ms, and one on a contended host 22,730 at 67 / 24 ms.
+- **`light`** answers sooner, but stores 19% fewer rows per core.
+
+### Targets
+
+Ratios are rows/s per core over 0.5.0, unless they name PostgreSQL. Pairs are write / read p99 in ms.
+
+| Point | CPU target | Result | Latency target | Result |
+|---|---|---|---|---|
+| `fleet-rate` | 1.8 times | Missed: 1.31 | 20 / 8 | Writes met, reads missed: 17.8 / 9.0 |
+| `fleet-peak` | 27,000 | Missed: 20,500 | 25 / 10 | Missed: 26.1 / 15.1 |
+| `peak` | 1.35 times | Missed: 0.88 | 25 / 10 | Missed: 1,679 / 1,237 |
+| `bursts` | None | | 25 / 10 | Missed: 42 / 31 |
+| `light` | Twice PostgreSQL | Not compared; 1.6 times its best earlier median would miss | 7 / 2 | Missed: 7.7 / 2.9 |
+
+`fleet-peak` used 0.95 cores per node, and `saturated` 5.0 cores in all.
