@@ -60,6 +60,11 @@ func (handler *shardHandler) checkReceipts(state *shard.State) *coordinatorpb.Sh
 	isCovered := func(commit uint64) bool { return commit != 0 && commit <= handler.request.CheckReceiptsThrough }
 	var purgeID string
 	for _, pending := range state.Pending {
+		// A verified write can commit below the timestamp of its Decide.
+		if !pending.IsDecided() && pending.Request.Plan.GetIsVerified() && pending.Request.IsPurge() && isCovered(pending.Timestamp) {
+			return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"shard %d has an undecided purge from timestamp %d", state.Descriptor.Id, pending.Timestamp)}
+		}
 		if isCovered(pending.CommitTimestamp) && pending.Request.IsPurge() {
 			purgeID = pending.GetWriteResponse().PurgeId
 		}

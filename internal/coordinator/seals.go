@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // A page of ListSeals, and each shard's part of it, ends once it reaches one of these.
@@ -59,10 +60,10 @@ func (job *job) visitSpans(spans []*pb.Span, buildRequest func([]*pb.Span) *coor
 func (handler *shardHandler) checkPreparedPuts(state *shard.State) *coordinatorpb.ShardResponse {
 	query := handler.request.CheckPreparedPuts
 	keys := convertSpans(query.Spans)
-	isCoveredPut := func(mutation *pb.Mutation) bool {
-		return !mutation.Delete && len(keys.findOverlapping(keyspan.FromKey(mutation.Key))) > 0
-	}
 	for _, prepared := range state.Prepared {
+		isCoveredPut := func(mutation *pb.Mutation) bool {
+			return !mutation.Delete && len(keys.findOverlapping(shardpb.GetMutationSpan(prepared.Part, mutation))) > 0
+		}
 		if prepared.Timestamp <= query.Through && slices.ContainsFunc(prepared.Part.Mutations, isCoveredPut) {
 			return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT,
 				"shard %d has an unfinished cross-shard write in the span", state.Descriptor.Id)}

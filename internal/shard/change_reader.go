@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // maxRecentChangeCount bounds the work of a ChangeReader that must not block.
@@ -38,7 +39,7 @@ func (state *State) ListUnresolvedSpans(timestamp hlc.Timestamp) (spans []keyspa
 			continue
 		}
 		for _, mutation := range prepared.Part.Mutations {
-			spans = append(spans, keyspan.FromKey(mutation.Key))
+			spans = append(spans, shardpb.GetMutationSpan(prepared.Part, mutation))
 		}
 		for _, deleted := range prepared.Part.RangeDeletes {
 			spans = append(spans, deleted.GetKeySpan())
