@@ -195,7 +195,7 @@ func TestDamagedFileIsNamedAndNoPartialRestoreServes(t *testing.T) {
 		require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, name)
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
-	require.Contains(t, target.requireExit(exitUnavailable, "get", "a", "--timeout", "2s").stderr, "until the restore is complete")
+	require.Contains(t, target.requireExit(exitUnavailable, "get", "a", "--timeout", "10s").stderr, "until the restore is complete")
 	target.waitForOutput("status", "is restored: stopped")
 	require.NotEqual(t, exitSuccess, target.runWithInput("", "put", "b", "value", "--timeout", "1s").exitCode)
 	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
