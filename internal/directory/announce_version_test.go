@@ -12,7 +12,8 @@ import (
 func TestEveryNodeRestartsWithTheAnnouncedVersion(t *testing.T) {
 	cluster := newUpgradedCluster(t)
 	require.Nil(t, cluster.finalizeUpgrade())
-	cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.AnnounceVersion(func() { done(nil) }) })
+	failure := cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.AnnounceVersion(func() { done(nil) }) })
+	require.Nil(t, failure)
 	cluster.killNodes(cluster.nodes...)
 	for _, target := range cluster.nodes {
 		require.NoError(t, cluster.startNode(target))
