@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/cli"
@@ -28,13 +30,21 @@ func commitRetentionPurge(t *testing.T, client pb.KeyValueClient, name string, s
 		Cutoff: uint64(time.Date(2024, 5, 6, 7, 8, 9, 0, time.UTC).UnixNano()), Purge: &pb.PurgeOptions{Name: name}}
 	if name != "" {
 		write.Purge.RunId, write.Purge.ClaimsOnly = 1, true
-		_, err := client.Write(t.Context(), write)
-		require.NoError(t, err)
+		writeUntilAvailable(t, client, write)
 		write.Purge.ClaimsOnly, write.Purge.KeepsClaim = false, true
 	}
-	response, err := client.Write(t.Context(), write)
-	require.NoError(t, err)
-	return response.PurgeId
+	return writeUntilAvailable(t, client, write).PurgeId
+}
+
+// writeUntilAvailable repeats write after UNAVAILABLE, which a purge gets until the shard of a hold's split has a leader.
+func writeUntilAvailable(t *testing.T, client pb.KeyValueClient, write *pb.WriteRequest) *pb.WriteResponse {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		response, err := client.Write(t.Context(), write)
+		if status.Code(err) != codes.Unavailable || time.Now().After(deadline) {
+			require.NoError(t, err)
+			return response
+		}
+	}
 }
 
 func TestConsoleShowsAvailabilityAndLoad(t *testing.T) {
