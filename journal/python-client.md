@@ -34,3 +34,20 @@ A broken stream is an attempt with an unknown outcome, which the existing retrie
 | Stream | 66-87 | 171-226 | 102-187 | 1,352-2,063 | 541-727 | 859-1,202 |
 
 One caller's gets rose from 789-864 to 3,436-4,790 per second. A purge's cutoff still uses gRPC, because it is hedged.
+
+## asyncio
+
+`grpc.aio` would need a second copy of the retries, hedging, streams and successor rule, in which most of this client's bugs were found. So threads run the
+synchronous client. Three things differ from a plain `asyncio.to_thread`:
+
+- The cutoff's timeout counts from the call, not from the first step of its coroutine. A late task would otherwise purge rows that were written after the call.
+- Range deletes have their own threads, so that blocked calls cannot use up that timeout.
+- Scans and feeds cross threads once per page. A feed and `wait_for_erasure` return to the loop between attempts, so a cancellation ends them.
+
+| Client µs per call; two runs of `benchmarks/python_client.py` on two cores shared with five nodes | Get | Put | 1,000 rows |
+|---|---|---|---|
+| Synchronous | 86-90 | 139-145 | 1,961-2,008 |
+| asyncio, one task | 240-278 | 297-336 | 2,190-2,443 |
+| asyncio, 64 tasks | 276-366 | 343-403 | 2,466-2,866 |
+
+The hand-off costs 150 to 190 µs. A get is still cheaper than one synchronous gRPC call was.

@@ -1,7 +1,7 @@
 """Client for Tidemark, a replicated storage engine with atomic range deletes."""
 
-from tidemark import tuples
-from tidemark._batch import Batch
+from tidemark import aio, tuples
+from tidemark._batch import TIMESTAMP_PLACEHOLDER, Batch
 from tidemark._client import Client
 from tidemark._endpoint import load_credentials
 from tidemark._errors import (
@@ -22,25 +22,30 @@ from tidemark._errors import (
     UnavailableError,
 )
 from tidemark._feed import DeleteEvent, DeleteRangeEvent, Event, PutEvent, ResolvedEvent
+from tidemark._retention import KEEP_FOREVER, RetentionPolicy
 from tidemark._seals import Seal
-from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
-from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, PURGE_STATE_UNDONE, Purge
+from tidemark._types import Counter, Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
+from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, PURGE_STATE_UNDONE, Hold, Purge
 
 __all__ = [
+    "KEEP_FOREVER",
     "PURGE_STATE_COMMITTED",
     "PURGE_STATE_ERASED",
     "PURGE_STATE_GIVEN_UP",
     "PURGE_STATE_UNDONE",
+    "TIMESTAMP_PLACEHOLDER",
     "Batch",
     "BelowGCThresholdError",
     "Client",
     "ClosedError",
     "ClusterReplacedError",
+    "Counter",
     "CutoffTimeoutError",
     "DeleteEvent",
     "DeleteRangeEvent",
     "DiskFullError",
     "Event",
+    "Hold",
     "InvalidArgumentError",
     "Key",
     "MultiGetResult",
@@ -53,6 +58,7 @@ __all__ = [
     "Purge",
     "PutEvent",
     "ResolvedEvent",
+    "RetentionPolicy",
     "Row",
     "Seal",
     "SealedError",
@@ -62,6 +68,7 @@ __all__ = [
     "UnavailableError",
     "Usage",
     "WriteResult",
+    "aio",
     "load_credentials",
     "tuples",
 ]

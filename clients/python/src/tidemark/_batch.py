@@ -1,14 +1,20 @@
 """Atomic writes."""
 
+from collections.abc import Iterable
 from datetime import datetime
+from types import EllipsisType
 from typing import Self
 
+from tidemark import tuples
 from tidemark._errors import InvalidArgumentError
 from tidemark._types import Key, Span, check_text, check_type, encode_key, encode_span, encode_timestamp
 from tidemark.proto import kv_pb2
 
 # The start of 2020, which earlier clients send for every earlier time too.
 _AMBIGUOUS_CUTOFF = 1_577_836_800 * 10**9
+_MAX_PRECONDITION_COUNT = 100
+TIMESTAMP_PLACEHOLDER = b"\xff" * 8
+"""The bytes of a value that become its big-endian commit timestamp."""
 
 
 class Batch:
@@ -16,10 +22,37 @@ class Batch:
 
     def __init__(self) -> None:
         self._request = kv_pb2.WriteRequest()
+        self._has_computation = False
 
-    def put(self, key: Key, value: bytes) -> Self:
-        """Store value under key. The put survives the batch's own range deletes."""
-        self._request.mutations.add(key=encode_key("key", key), value=check_type("value", value, bytes))
+    def put(self, key: Key, value: bytes, *, timestamp_offset: int | None = None) -> Self:
+        """Store value under key. The put survives the batch's own range deletes. timestamp_offset is that of a TIMESTAMP_PLACEHOLDER."""
+        check_type("value", value, bytes)
+        computation = None if timestamp_offset is None else _create_computation(value, timestamp_offset)
+        self._request.mutations.add(key=encode_key("key", key), value=value, computation=computation)
+        self._has_computation |= computation is not None
+        return self
+
+    def put_stamped(self, prefix: Key, value: bytes, *, suffix: Key = b"", timestamp_offset: int | None = None) -> Self:
+        """Like put, with the key of prefix, the commit timestamp and suffix. That is an integer after a tuple, or else eight bytes.
+
+        No two writes get the same key, and a reader that scans prefix above its last key misses none.
+        """
+        placeholder = tuples.pack((2**64 - 1,)) if isinstance(prefix, tuple) else TIMESTAMP_PLACEHOLDER
+        key = encode_key("prefix", prefix) + placeholder
+        computation = _create_computation(check_type("value", value, bytes), timestamp_offset)
+        computation.key_timestamp_offset = len(key) - len(TIMESTAMP_PLACEHOLDER)
+        if suffix not in (b"", ()):
+            key += encode_key("suffix", suffix)
+        self._request.mutations.add(key=key, value=value, computation=computation)
+        self._has_computation = True
+        return self
+
+    def add(self, key: Key, delta: int) -> Self:
+        """Add delta to the counter at key, exactly once. An overflow, or a value that is no counter, raises PreconditionFailedError."""
+        if isinstance(delta, bool) or not -(2**63) <= check_type("delta", delta, int) < 2**63:
+            raise InvalidArgumentError(f"delta is {delta!r}, expected an integer in [-2**63, 2**63)")
+        self._request.mutations.add(key=encode_key("key", key), computation=kv_pb2.Computation(add=delta))
+        self._has_computation = True
         return self
 
     def delete(self, key: Key) -> Self:
@@ -61,16 +94,40 @@ class Batch:
 
     def require_timestamp(self, key: Key, timestamp: int) -> Self:
         """Apply the batch only if the visible version of key has this timestamp."""
-        return self._set_precondition(
+        return self._add_precondition(
             kv_pb2.Precondition(key=encode_key("key", key), if_timestamp=encode_timestamp("timestamp", timestamp))
         )
 
     def require_absent(self, key: Key) -> Self:
         """Apply the batch only if key has no visible version."""
-        return self._set_precondition(kv_pb2.Precondition(key=encode_key("key", key), if_absent=True))
+        return self._add_precondition(kv_pb2.Precondition(key=encode_key("key", key), if_absent=True))
 
-    def _set_precondition(self, precondition: kv_pb2.Precondition) -> Self:
-        if self._request.HasField("precondition"):
-            raise InvalidArgumentError("batch has 2 preconditions, above the limit of 1")
-        self._request.precondition.CopyFrom(precondition)
+    def _add_precondition(self, precondition: kv_pb2.Precondition) -> Self:
+        request = self._request
+        if len(request.preconditions) == _MAX_PRECONDITION_COUNT:
+            raise InvalidArgumentError(f"batch already has the limit of {_MAX_PRECONDITION_COUNT} preconditions")
+        if request.HasField("precondition"):
+            request.preconditions.append(request.precondition)
+            request.ClearField("precondition")
+        (request.preconditions.add() if request.preconditions else request.precondition).CopyFrom(precondition)
         return self
+
+
+def _create_computation(value: bytes, timestamp_offset: int | None) -> kv_pb2.Computation:
+    if timestamp_offset is not None and (
+        check_type("timestamp_offset", timestamp_offset, int) < 0 or not value.startswith(TIMESTAMP_PLACEHOLDER, timestamp_offset)
+    ):
+        raise InvalidArgumentError(f"value has no TIMESTAMP_PLACEHOLDER at timestamp_offset {timestamp_offset}")
+    return kv_pb2.Computation(value_timestamp_offset=timestamp_offset)
+
+
+def create_purge_batch(spans: Iterable[Span], cutoff: int | datetime | EllipsisType, name: str | EllipsisType, seal: bool) -> Batch:
+    """Return the batch for the arguments of Client.delete_range."""
+    batch = Batch()
+    for span in spans:
+        batch.delete_range(span)
+    if not isinstance(cutoff, EllipsisType):
+        batch.set_cutoff(cutoff)
+    if not isinstance(name, EllipsisType):
+        batch.set_purge_name(name)
+    return batch.seal_spans() if check_type("seal", seal, bool) else batch

@@ -30,6 +30,8 @@ class Binding:
     def __init__(self, ancestry: Ancestry) -> None:
         self.ancestry, self.cluster_id = ancestry, ancestry[-1]
         self.end_cause: ClusterReplacedError | None = None
+        # The highest version that a node of the cluster has reported.
+        self.cluster_version = 0
         # The highest commit or read timestamp of any response.
         self.highest_timestamp, self._timestamp_lock = 0, threading.Lock()
 

@@ -4,17 +4,19 @@ import copy
 import math
 import secrets
 import time
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
-from datetime import datetime
+from datetime import datetime, timedelta
+from itertools import chain
 from types import EllipsisType
 from typing import Self
 
 import grpc
 from google.protobuf.message import Message
 
-from tidemark._batch import Batch
+from tidemark._batch import Batch, create_purge_batch
 from tidemark._binding import Binding
+from tidemark._changes import apply_change, fetch_fence
 from tidemark._connection import Connection, Response
 from tidemark._errors import (
     BelowGCThresholdError,
@@ -29,12 +31,13 @@ from tidemark._errors import (
     SealedError,
     TidemarkError,
     UnavailableError,
-    UnfinishedChangeError,
 )
-from tidemark._feed import Event, read_events
-from tidemark._retry import AttemptError, Retry, Sequencer
+from tidemark._feed import Event, flatten_events, read_events
+from tidemark._retention import RetentionPolicy, create_retention_request, decode_policy, encode_keep
+from tidemark._retry import AttemptError, HoldChange, Retry, Sequencer, SpanChange
 from tidemark._seals import Seal, join_seals
 from tidemark._types import (
+    Counter,
     Key,
     MultiGetResult,
     Page,
@@ -52,10 +55,11 @@ from tidemark._types import (
     encode_span,
     encode_timestamp,
 )
-from tidemark.proto import feed_pb2, kv_pb2, purges_pb2
+from tidemark.proto import feed_pb2, kv_pb2, purges_pb2, retention_pb2
 
 _MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
+_EXTENDED_WRITES_VERSION = _RETENTION_VERSION = 3
 _MAX_PAGE_BYTES = 1 << 20
 _MAX_KEY_BYTES, _MAX_MULTI_GET_KEY_COUNT = 8 << 10, 1000
 # The refusals after which a named purge releases its claim. A node cannot tell whether its refusal arrives.
@@ -121,6 +125,10 @@ class Client:
         """Remove key."""
         return self.write(Batch().delete(key))
 
+    def add(self, key: Key, delta: int) -> WriteResult:
+        """Add delta to the counter at key. See Batch.add."""
+        return self.write(Batch().add(key, delta))
+
     def delete_range(
         self, *spans: Span, cutoff: int | datetime | EllipsisType = ..., name: str | EllipsisType = ..., seal: bool = False
     ) -> WriteResult:
@@ -128,16 +136,8 @@ class Client:
 
         Omit cutoff to cover every write acknowledged before the call. None is refused, since it may be a missing setting.
         """
-        start_time, batch = time.monotonic(), Batch()
-        for span in spans:
-            batch.delete_range(span)
-        if not isinstance(cutoff, EllipsisType):
-            batch.set_cutoff(cutoff)
-        if not isinstance(name, EllipsisType):
-            batch.set_purge_name(name)
-        if check_type("seal", seal, bool):
-            batch.seal_spans()
-        return self._write_batch(batch, start_time)
+        start_time = time.monotonic()
+        return self._write_batch(create_purge_batch(spans, cutoff, name, seal), start_time)
 
     def write(self, batch: Batch) -> WriteResult:
         """Apply batch atomically and at most once. All attempts have the same cutoff."""
@@ -153,11 +153,13 @@ class Client:
         try:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time, retry.binding)
+            if batch._has_computation or request.preconditions:
+                self._connection.check_cluster_version("commit timestamps, adds and several preconditions", _EXTENDED_WRITES_VERSION, retry)
             if request.purge.name:
                 request.purge.run_id, request.purge.claims_only = secrets.randbits(64) | 1, not request.purge.seal
             while True:
                 if request.purge.seal:
-                    request.purge.fence.CopyFrom(self._fetch_fence(request.range_deletes, retry))
+                    request.purge.fence.CopyFrom(fetch_fence(self._connection, request.range_deletes, retry))
                 # AttemptError means that no attempt with this ID will apply.
                 with self._sequencer.assign_id(request), suppress(AttemptError):
                     result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
@@ -203,7 +205,9 @@ class Client:
 
     def get_timestamp(self, *spans: Span) -> int:
         """Return a cutoff at or above every write acknowledged in spans, or raise CutoffTimeoutError."""
-        start_time = time.monotonic()
+        return self._fetch_cutoff(spans, time.monotonic())
+
+    def _fetch_cutoff(self, spans: Iterable[Span], start_time: float) -> int:
         return self._connection.fetch_cutoff(
             [encode_span(span) for span in spans], start_time, self._cutoff_timeout, self._connection.binding
         )
@@ -213,6 +217,11 @@ class Client:
         request = kv_pb2.GetRequest(key=encode_key("key", key), read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
         response = self._read_message("KeyValue/Get", request, kv_pb2.GetResponse)
         return Row(response.row.key, response.row.value, response.row.timestamp) if response.HasField("row") else None
+
+    def get_counter(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Counter:
+        """Like get, for a key that adds have written."""
+        row = self.get(key, read_timestamp=read_timestamp)
+        return Counter() if row is None else Counter.from_value(row.value)
 
     def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
         """Read 1 to 1,000 keys on any shards, at one timestamp. Their rows may have up to 16 MiB.
@@ -313,11 +322,16 @@ class Client:
         strict: bool = False,
     ) -> Iterator[Row]:
         """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
+        pages = self._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+        return chain(next(pages), chain.from_iterable(pages))
+
+    def _read_pages(
+        self, span: Span, limit: int | None, reverse: bool, keys_only: bool, read_timestamp: int | datetime | None, strict: bool
+    ) -> Iterator[list[Row]]:
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
         binding = self._connection.binding
-
-        def read_page(span: Span, remaining_count: int, read_timestamp: int | datetime | None) -> Page:
-            return self._scan_page(
+        while True:
+            page = self._scan_page(
                 binding,
                 span,
                 limit=min(remaining_count, 1000),
@@ -326,16 +340,11 @@ class Client:
                 read_timestamp=read_timestamp,
                 strict=strict,
             )
-
-        def iterate_rows(page: Page, remaining_count: int) -> Iterator[Row]:
-            while True:
-                yield from page.rows
-                remaining_count -= len(page.rows)
-                if page.remaining_span is None or remaining_count == 0:
-                    return
-                page = read_page(page.remaining_span, remaining_count, page.read_timestamp)
-
-        return iterate_rows(read_page(span, remaining_count, read_timestamp), remaining_count)
+            yield page.rows
+            remaining_count -= len(page.rows)
+            if page.remaining_span is None or remaining_count == 0:
+                return
+            span, read_timestamp = page.remaining_span, page.read_timestamp
 
     def watch(
         self,
@@ -350,6 +359,11 @@ class Client:
         The feed outlasts outages, and may then repeat the events above the last resolved timestamp.
         After BelowGCThresholdError or ClusterReplacedError, discard the copy. cluster_id is that of the event which resolved the start.
         """
+        return flatten_events(self._open_feed(span, from_timestamp, until_timestamp, cluster_id))
+
+    def _open_feed(
+        self, span: Span, from_timestamp: int | datetime | None, until_timestamp: int | datetime | None, cluster_id: int | None
+    ) -> Generator[list[Event], None, None]:
         binding = self._connection.binding
         if cluster_id not in (None, binding.cluster_id):
             raise ClusterReplacedError(f"the feed began on cluster {cluster_id}, and this is cluster {binding.cluster_id}")
@@ -393,10 +407,20 @@ class Client:
 
     def wait_for_erasure(self, purge_id: str, *, timeout: float = math.inf) -> purges_pb2.Purge:
         """Return the receipt once no file of any node holds a covered version. Raise TimeoutError after timeout seconds."""
+        poll_receipt = self._create_erasure_poll(purge_id, timeout)
+        while not isinstance(result := poll_receipt(), purges_pb2.Purge):
+            time.sleep(result)
+        return result
+
+    def _create_erasure_poll(self, purge_id: str, timeout: float) -> Callable[[], purges_pb2.Purge | float]:
+        """The result returns the receipt if the purge is erased, or else the seconds until the next poll."""
         request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id))
         deadline = time.monotonic() + check_seconds("timeout", timeout, math.inf)
         binding = self._connection.binding
-        while (remaining := deadline - time.monotonic()) > 0:
+
+        def poll_receipt() -> purges_pb2.Purge | float:
+            if (remaining := deadline - time.monotonic()) <= 0:
+                raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
             with suppress(UnavailableError, OverloadedError):
                 purge = self._connection.call_method(
                     "Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining), binding)
@@ -410,8 +434,58 @@ class Client:
                 if purge.state == purges_pb2.PURGE_STATE_UNDONE:
                     raise PreconditionFailedError(f"purge {purge_id} was undone")
             binding.check_current()
-            time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
-        raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
+            return max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0)
+
+        return poll_receipt
+
+    def create_hold(self, span: Span, *, name: str) -> purges_pb2.Hold:
+        """Keep span readable from the result's timestamp on, until release_hold. Deletes still apply; only their erasure waits."""
+        request = purges_pb2.CreateHoldRequest(name=check_text("name", name), span=encode_span(span))
+        return self._apply_change("Purges/CreateHold", request, purges_pb2.Hold)
+
+    def list_holds(self) -> list[purges_pb2.Hold]:
+        """Return the holds whose spans the caller may access, by name."""
+        return list(self._read_message("Purges/ListHolds", purges_pb2.ListHoldsRequest(), purges_pb2.ListHoldsResponse).holds)
+
+    def release_hold(self, name: str) -> None:
+        """End a hold, so that the rows that it kept are erased. Raise NotFoundError if none has the name."""
+        self._apply_change("Purges/ReleaseHold", purges_pb2.ReleaseHoldRequest(name=check_text("name", name)), purges_pb2.Hold)
+
+    def set_retention(
+        self,
+        span: Span,
+        keep: timedelta,
+        *,
+        allow_large: bool = False,
+        refuse_shortening: bool = False,
+        if_policy_id: str | EllipsisType = ...,
+    ) -> RetentionPolicy:
+        """Add or replace the policy of span. keep is a whole number of seconds, or KEEP_FOREVER. Spans must be nested or disjoint.
+
+        refuse_shortening and if_policy_id raise PreconditionFailedError. allow_large permits a shortening above the limits of a purge.
+        """
+        request = create_retention_request(span, allow_large, refuse_shortening, if_policy_id)
+        request.keep_seconds = encode_keep(keep)
+        request.keeps_forever = not request.keep_seconds
+        return decode_policy(self._apply_change("Retention/SetRetention", request, retention_pb2.ChangeRetentionResponse).policy)
+
+    def remove_retention(
+        self, span: Span, *, allow_large: bool = False, refuse_shortening: bool = False, if_policy_id: str | EllipsisType = ...
+    ) -> None:
+        """Remove the policy of exactly span, if it has one. The enclosing policy, which may be shorter, then governs its keys."""
+        request = create_retention_request(span, allow_large, refuse_shortening, if_policy_id)
+        self._apply_change("Retention/RemoveRetention", request, retention_pb2.ChangeRetentionResponse)
+
+    def list_retention(self, span: Span) -> list[RetentionPolicy]:
+        """Return the policies that overlap span, by start key and the outer one first."""
+        request, binding = retention_pb2.ListRetentionRequest(span=encode_span(span)), self._connection.binding
+        policies: list[RetentionPolicy] = []
+        while True:
+            page = self._read_message("Retention/ListRetention", request, retention_pb2.ListRetentionResponse, binding)
+            policies += map(decode_policy, page.policies)
+            if not page.next_page_token:
+                return policies
+            request.page_token = page.next_page_token
 
     def create_seal(self, span: Span, *, name: str | EllipsisType = ...) -> int:
         """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
@@ -419,35 +493,16 @@ class Client:
         Without a name, the seal gets a unique one. After OutcomeUnknownError, the whole span or none of it is sealed.
         """
         request = purges_pb2.SealRequest(span=encode_span(span), name="" if name is ... else check_text("name", name))
-        return self._change_seal("Purges/CreateSeal", request)
+        return self._apply_change("Purges/CreateSeal", request, purges_pb2.SealResponse).timestamp
 
     def remove_seal(self, span: Span, *, name: str) -> None:
         """End the seal with that name within span, on all of its keys or on none. A key that has another seal stays sealed."""
-        self._change_seal("Purges/RemoveSeal", purges_pb2.SealRequest(span=encode_span(span), name=check_text("name", name)))
+        request = purges_pb2.SealRequest(span=encode_span(span), name=check_text("name", name))
+        self._apply_change("Purges/RemoveSeal", request, purges_pb2.SealResponse)
 
     def remove_all_seals(self, span: Span) -> None:
         """Unseal every key of span, whichever calls sealed it. It applies to the whole span or to none of it."""
-        self._change_seal("Purges/RemoveSeal", purges_pb2.SealRequest(span=encode_span(span), removes_all=True))
-
-    def _change_seal(self, method: str, request: purges_pb2.SealRequest) -> int:
-        request.id.CopyFrom(kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns()))
-        retry = Retry(self._timeout, self._connection.binding)
-        try:
-            while True:
-                request.fence.CopyFrom(self._fetch_fence([request.span], retry))
-                with suppress(AttemptError):  # The fence is stale.
-                    return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
-        except TidemarkError as failure:
-            # An attempt that fails and is repeated may have been applied.
-            if not retry.has_retryable_failure or isinstance(failure, ClusterReplacedError):
-                raise
-            kind = UnfinishedChangeError if isinstance(failure, UnavailableError) else OutcomeUnknownError
-            raise kind(f"the change may have been applied: {failure}") from None
-
-    def _fetch_fence(self, spans: Iterable[kv_pb2.Span], retry: Retry) -> kv_pb2.Fence:
-        """Return the fence that keeps a delayed attempt from undoing a later change of the seals of spans."""
-        request = purges_pb2.GetFenceRequest(seal_spans=spans)
-        return self._connection.call_method("Purges/GetFence", request, kv_pb2.Fence, Retry(retry.get_remaining_seconds(), retry.binding))
+        self._apply_change("Purges/RemoveSeal", purges_pb2.SealRequest(span=encode_span(span), removes_all=True), purges_pb2.SealResponse)
 
     def list_seals(self, span: Span) -> list[Span]:
         """Return the sealed keys of span, as sorted spans that neither overlap nor touch."""
@@ -467,6 +522,9 @@ class Client:
             if not page.HasField("remaining_span"):
                 return
             request.span.CopyFrom(page.remaining_span)
+
+    def _apply_change(self, method: str, request: SpanChange | HoldChange, response_type: type[Response]) -> Response:
+        return apply_change(self._connection, method, request, response_type, Retry(self._timeout, self._connection.binding))
 
     def _read_message(self, method: str, request: Message, response_type: type[Response], binding: Binding | None = None) -> Response:
         """binding is that of the earlier requests of the same call."""

@@ -18,9 +18,9 @@ from grpc_status import rpc_status
 from tidemark._binding import Ancestry, Binding, select_latest
 from tidemark._endpoint import Endpoint
 from tidemark._errors import ClosedError, ClusterReplacedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError, TwoSuccessorsError
-from tidemark._retry import AttemptError, Retry
+from tidemark._retry import AttemptError, HoldChange, Retry, SpanChange
 from tidemark._stream import MAX_MESSAGE_BYTES
-from tidemark.proto import kv_pb2, purges_pb2
+from tidemark.proto import kv_pb2
 
 Response = TypeVar("Response", bound=Message)
 
@@ -67,7 +67,7 @@ def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptE
     with suppress(ValueError):  # The details contradict the code after the same race.
         status = rpc_status.from_call(error)
     if status is not None and any(detail.Unpack(failure) for detail in status.details):
-        return AttemptError(failure.code, failure.message, failure.timestamp)
+        return AttemptError.from_message(failure)
     if error.code() == grpc.StatusCode.UNAVAILABLE:
         endpoint.start_certificate_check()
     return AttemptError(_STATUS_CODES.get(error.code(), kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN), f"{address}: {error.details()}")
@@ -138,6 +138,16 @@ class Connection:
             retry.wait_after_failure(failure)
             timeout *= 2
 
+    def check_cluster_version(self, feature: str, required_version: int, retry: Retry) -> None:
+        """Refuse a feature that some nodes may ignore."""
+        binding = retry.binding
+        if binding.cluster_version < required_version:
+            probe_retry = Retry(retry.get_remaining_seconds(), binding)
+            routes = self.call_method("KeyValue/GetRoutes", _PROBE_REQUEST, kv_pb2.GetRoutesResponse, probe_retry)
+            if routes.cluster_version < required_version:
+                raise InvalidArgumentError(f"{feature} need cluster version {required_version}: finalize the upgrade")
+            binding.cluster_version = routes.cluster_version
+
     def fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, timeout: float, binding: Binding) -> int:
         """Return a cutoff that arrived within timeout of start_time, a value of time.monotonic."""
         binding.check_current()
@@ -162,7 +172,7 @@ class Connection:
         )
 
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
-        """Send request until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
+        """Send request until retry ends. Raise AttemptError, after the backoff, if it was aborted or its fence is stale."""
         if isinstance(request, kv_pb2.WriteRequest):
             request.after_timestamp = retry.binding.highest_timestamp
         encoded = request.SerializeToString()
@@ -204,22 +214,17 @@ class Connection:
                     timeout = first_timeout * 2**timeout_count
             self._check_for_successor(retry.binding, index, failure, retry.get_remaining_seconds())
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
-            # Any retryable failure of a change of seals may follow its commit.
-            may_have_applied = retry.has_retryable_failure if isinstance(request, purges_pb2.SealRequest) else retry.may_have_applied
-            if (
-                is_expired
-                and failure.timestamp
-                and not may_have_applied
-                and isinstance(request, kv_pb2.WriteRequest | purges_pb2.SealRequest)
-            ):
+            # Any retryable failure of a change of a span may follow its commit.
+            may_have_applied = retry.has_retryable_failure if isinstance(request, SpanChange) else retry.may_have_applied
+            if is_expired and failure.timestamp and not may_have_applied and isinstance(request, kv_pb2.WriteRequest | SpanChange):
                 # No attempt was applied, and the shard accepts only IDs with this timestamp.
                 request.id.timestamp, failure.is_final = failure.timestamp, False
                 encoded = request.SerializeToString()
             if not failure.is_final:
                 index = self._preferred_index = (index + 1) % len(self._endpoints)
             retry.wait_after_failure(failure)
-            needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
-            if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
+            is_aborted = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest | SpanChange | HoldChange)
+            if is_aborted or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
 
     def read_stream(

@@ -6,6 +6,8 @@ class TidemarkError(Exception):
 
     timestamp: int | None = None
     """The threshold of BelowGCThresholdError, or the key's timestamp of PreconditionFailedError."""
+    precondition_index: int | None = None
+    """The index of one failed precondition of a batch. None for an add that would overflow or has found no counter."""
     cutoff: int | None = None
     """The cutoff of a failed range delete, if it was fixed. Pass it as cutoff to repeat the same delete."""
 
@@ -19,7 +21,7 @@ class OutcomeUnknownError(TidemarkError):
 
 
 class PreconditionFailedError(TidemarkError):
-    """The precondition of the batch did not hold."""
+    """A precondition did not hold, or an add failed."""
 
 
 class SealedError(TidemarkError):
@@ -39,7 +41,7 @@ class UnavailableError(TidemarkError):
 
 
 class UnfinishedChangeError(OutcomeUnknownError, UnavailableError):
-    """A change of seals reached its timeout, and any part of its span may have changed."""
+    """A change of a seal, hold or retention policy reached its timeout, and may have been applied."""
 
 
 class ClusterReplacedError(OutcomeUnknownError, UnavailableError):
@@ -63,7 +65,7 @@ class PermissionDeniedError(TidemarkError):
 
 
 class NotFoundError(TidemarkError):
-    """No receipt has the ID or name."""
+    """No receipt or hold has the ID or name."""
 
 
 class ClosedError(TidemarkError):

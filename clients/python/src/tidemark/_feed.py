@@ -59,19 +59,27 @@ def _decode_change(change: feed_pb2.Change) -> Event:
     return PutEvent(change.timestamp, change.key, change.value, change.origin)
 
 
-def read_events(connection: Connection, request: feed_pb2.WatchRequest, retry: Retry) -> Generator[Event, None, None]:
-    """Yield the events of request, which this advances to the last resolved timestamp. retry limits only the start."""
+def read_events(connection: Connection, request: feed_pb2.WatchRequest, retry: Retry) -> Generator[list[Event], None, None]:
+    """Yield the events of each response, and none after each failure. This advances request; retry limits only the start."""
     binding, resolved = retry.binding, 0
     while True:
         try:
             with closing(connection.read_stream("Feed/Watch", request, feed_pb2.WatchResponse, _SILENCE_SECONDS, binding)) as responses:
                 for response in responses:
-                    yield from map(_decode_change, response.changes)
+                    events = list(map(_decode_change, response.changes))
                     if response.resolved_timestamp > resolved:
                         resolved = request.from_timestamp = response.resolved_timestamp
                         retry = Retry(math.inf, binding)
-                        yield ResolvedEvent(resolved, response.cluster_id)
+                        events.append(ResolvedEvent(resolved, response.cluster_id))
+                    yield events
         except AttemptError as failure:
             retry.wait_after_failure(failure)
+            yield []
         else:
             return
+
+
+def flatten_events(responses: Generator[list[Event], None, None]) -> Generator[Event, None, None]:
+    with closing(responses):
+        for events in responses:
+            yield from events

@@ -10,7 +10,11 @@ from contextlib import contextmanager
 
 from tidemark import _errors
 from tidemark._binding import Binding
-from tidemark.proto import kv_pb2
+from tidemark.proto import kv_pb2, purges_pb2, retention_pb2
+
+# The fenced changes. Those of a span also have a request ID.
+SpanChange = purges_pb2.SealRequest | retention_pb2.ChangeRetentionRequest
+HoldChange = purges_pb2.CreateHoldRequest | purges_pb2.ReleaseHoldRequest
 
 _FINAL_ERRORS: dict[int, type[_errors.TidemarkError]] = {
     kv_pb2.ERROR_CODE_INVALID_ARGUMENT: _errors.InvalidArgumentError,
@@ -39,11 +43,19 @@ class AttemptError(Exception):
         self.code = code
         self.timestamp = timestamp
         self.is_final = code in _FINAL_ERRORS
+        self.precondition_index: int | None = None
+
+    @classmethod
+    def from_message(cls, message: kv_pb2.Error) -> "AttemptError":
+        failure = cls(message.code, message.message, message.timestamp)
+        if message.code == kv_pb2.ERROR_CODE_PRECONDITION_FAILED and not message.add_position:
+            failure.precondition_index = message.precondition_index
+        return failure
 
     def to_public_error(self) -> _errors.TidemarkError:
         default = _errors.OverloadedError if self.code == kv_pb2.ERROR_CODE_OVERLOADED else _errors.UnavailableError
         error = _FINAL_ERRORS.get(self.code, default)(str(self))
-        error.timestamp = self.timestamp or None
+        error.timestamp, error.precondition_index = self.timestamp or None, self.precondition_index
         return error
 
 

@@ -156,7 +156,7 @@ class StreamPool:
 
 def _convert_response(method: str, response: kv_pb2.Response) -> bytes:
     if response.HasField("error"):
-        raise AttemptError(response.error.code, response.error.message, response.error.timestamp)
+        raise AttemptError.from_message(response.error)
     page = response.scan
     result: Message
     match REQUEST_FIELDS[method]:

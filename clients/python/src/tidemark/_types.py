@@ -4,6 +4,7 @@ Protobuf reads None, zero and empty values as "use the default", which for a ran
 So every argument is checked here before it reaches a message.
 """
 
+import struct
 from collections.abc import Iterable
 from dataclasses import KW_ONLY, dataclass
 from datetime import UTC, datetime, timedelta
@@ -16,6 +17,7 @@ from tidemark.proto import kv_pb2
 Key: TypeAlias = bytes | tuple[tuples.Element, ...]
 
 _Value = TypeVar("_Value")
+_COUNTER = struct.Struct(">qQ")
 # The start of 1971.
 _MIN_TIMESTAMP = 31_536_000 * 10**9
 
@@ -156,6 +158,21 @@ class MultiGetResult:
 
     rows: list[Row | None]
     read_timestamp: int
+
+
+@dataclass(frozen=True)
+class Counter:
+    """The value that adds store. since is the commit timestamp of the add that found the key absent. Both are 0 for an absent key."""
+
+    total: int = 0
+    since: int = 0
+
+    @classmethod
+    def from_value(cls, value: bytes) -> "Counter":
+        """Decode the value of a row."""
+        if len(check_type("value", value, bytes)) != _COUNTER.size:
+            raise InvalidArgumentError(f"the value has {len(value)} bytes, expected the {_COUNTER.size} of a counter")
+        return cls(*_COUNTER.unpack(value))
 
 
 @dataclass(frozen=True)

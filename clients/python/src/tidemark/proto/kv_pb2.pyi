@@ -89,14 +89,36 @@ class Fence(_message.Message):
     def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
-    __slots__ = ("key", "value", "delete")
+    __slots__ = ("key", "value", "delete", "computation")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    COMPUTATION_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     delete: bool
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., delete: bool = ...) -> None: ...
+    computation: Computation
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., delete: bool = ..., computation: _Optional[_Union[Computation, _Mapping]] = ...) -> None: ...
+
+class Computation(_message.Message):
+    __slots__ = ("key_timestamp_offset", "value_timestamp_offset", "add")
+    KEY_TIMESTAMP_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    VALUE_TIMESTAMP_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    key_timestamp_offset: int
+    value_timestamp_offset: int
+    add: int
+    def __init__(self, key_timestamp_offset: _Optional[int] = ..., value_timestamp_offset: _Optional[int] = ..., add: _Optional[int] = ...) -> None: ...
+
+class CommitPlan(_message.Message):
+    __slots__ = ("min_timestamp", "is_exact", "is_verified")
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    IS_EXACT_FIELD_NUMBER: _ClassVar[int]
+    IS_VERIFIED_FIELD_NUMBER: _ClassVar[int]
+    min_timestamp: int
+    is_exact: bool
+    is_verified: bool
+    def __init__(self, min_timestamp: _Optional[int] = ..., is_exact: bool = ..., is_verified: bool = ...) -> None: ...
 
 class Precondition(_message.Message):
     __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged", "source_timestamp")
@@ -129,7 +151,7 @@ class PurgeMatch(_message.Message):
     def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ..., checked_through: _Optional[int] = ..., includes_undos: bool = ...) -> None: ...
 
 class WriteRequest(_message.Message):
-    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "after_timestamp", "seal_change")
+    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "after_timestamp", "seal_change", "preconditions", "plan")
     ID_FIELD_NUMBER: _ClassVar[int]
     LOWEST_UNANSWERED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MUTATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -140,6 +162,8 @@ class WriteRequest(_message.Message):
     HOME_POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     SEAL_CHANGE_FIELD_NUMBER: _ClassVar[int]
+    PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     lowest_unanswered_sequence: int
     mutations: _containers.RepeatedCompositeFieldContainer[Mutation]
@@ -150,7 +174,9 @@ class WriteRequest(_message.Message):
     home_position: int
     after_timestamp: int
     seal_change: SealChange
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
+    preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
+    plan: CommitPlan
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., plan: _Optional[_Union[CommitPlan, _Mapping]] = ...) -> None: ...
 
 class SealChange(_message.Message):
     __slots__ = ("span", "is_removal", "fence", "name", "retention")
@@ -415,20 +441,24 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited")
+    __slots__ = ("code", "message", "routes", "timestamp", "has_backlog", "is_rate_limited", "precondition_index", "add_position")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HAS_BACKLOG_FIELD_NUMBER: _ClassVar[int]
     IS_RATE_LIMITED_FIELD_NUMBER: _ClassVar[int]
+    PRECONDITION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    ADD_POSITION_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     timestamp: int
     has_backlog: bool
     is_rate_limited: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ..., is_rate_limited: bool = ...) -> None: ...
+    precondition_index: int
+    add_position: int
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ..., has_backlog: bool = ..., is_rate_limited: bool = ..., precondition_index: _Optional[int] = ..., add_position: _Optional[int] = ...) -> None: ...
 
 class ReplicaDescriptor(_message.Message):
     __slots__ = ("id", "role", "replaces_id")
@@ -503,7 +533,7 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version", "cluster_version")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -514,6 +544,7 @@ class GetRoutesResponse(_message.Message):
     PREDECESSOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
     PREDECESSOR_END_TIMESTAMPS_FIELD_NUMBER: _ClassVar[int]
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     node_id: int
@@ -524,4 +555,5 @@ class GetRoutesResponse(_message.Message):
     predecessor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
     predecessor_end_timestamps: _containers.RepeatedScalarFieldContainer[int]
     api_version: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ...) -> None: ...
+    cluster_version: int
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
