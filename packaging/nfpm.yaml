@@ -18,6 +18,7 @@ contents:
   - {src: packaging/dashboard.json, dst: /usr/share/tidemark/dashboard.json}
   - {src: "api/tidemarkpb/*.proto", dst: /usr/share/tidemark/api/tidemarkpb/}
   - {src: docs, dst: /usr/share/doc/tidemark/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/tidemark/journal, type: tree}
   - {src: README.md, dst: /usr/share/doc/tidemark/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/tidemark/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/tidemark/copyright}
