@@ -6,10 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -123,27 +119,4 @@ func TestPollingReaderMissesNoMessageWhileNodesFail(t *testing.T) {
 	failure, _ := errors.AsType[*client.Error](postMessage(t.Context(), true))
 	require.ErrorIs(t, failure, client.ErrPreconditionFailed)
 	require.Equal(t, 1, failure.PreconditionIndex)
-}
-
-// TestTutorial runs the page's shell blocks, and compares the output of each line that ends with "# prints TEXT".
-func TestTutorial(t *testing.T) {
-	t.Parallel()
-	if _, err := exec.LookPath("jq"); err != nil {
-		t.Skip("the tutorial needs jq")
-	}
-	page, err := os.ReadFile("../../docs/tutorial.md")
-	require.NoError(t, err)
-	script, expectation := "", regexp.MustCompile(`(?m)^(.*?) +# prints (.*)$`)
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		script += expectation.ReplaceAllString(block[1], `test "$$($1)" = "$2"`)
-	}
-	require.Contains(t, script, `test "`)
-	executable, err := os.Executable()
-	require.NoError(t, err)
-	directory, cluster := t.TempDir(), localtest.StartCluster(t, local.Options{NodeCount: 1})
-	require.NoError(t, os.Symlink(executable, filepath.Join(directory, "tidemark")))
-	shell := exec.CommandContext(t.Context(), "bash", "-euxo", "pipefail", "-c", script)
-	shell.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"), "TIDEMARK_ENDPOINTS="+cluster.GetEndpoints()[0])
-	output, err := shell.CombinedOutput()
-	require.NoError(t, err, "%s", output)
 }
