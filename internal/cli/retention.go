@@ -25,7 +25,7 @@ func newRetentionCommand(app *app) *cobra.Command {
 		Example: "  tidemark retention set --prefix acme/ --keep 30d\n  tidemark retention set --prefix acme/legal/ --keep forever\n" +
 			"  tidemark retention list\n  tidemark retention remove --prefix acme/legal/",
 	}
-	command.AddCommand(newRetentionChangeCommand(app, false), newRetentionListCommand(app), newRetentionChangeCommand(app, true))
+	command.AddCommand(newRetentionChangeCommand(app, false), newSpanListCommand(app, "List the policies that overlap a span", app.listRetention), newRetentionChangeCommand(app, true))
 	return command
 }
 
@@ -227,23 +227,6 @@ func listGovernedSpans(ctx context.Context, cluster *client.Client, span keyspan
 		}
 	}
 	return append(governed, remaining), nil
-}
-
-func newRetentionListCommand(app *app) *cobra.Command {
-	const summary = "List the policies that overlap a span"
-	var spans spanFlags
-	command := &cobra.Command{
-		Use: "list [SPAN]", Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			span, err := getOptionalSpan(app, &spans)
-			if err != nil {
-				return err
-			}
-			return app.listRetention(command.Context(), span)
-		},
-	}
-	spans.addTo(command)
-	return command
 }
 
 func (app *app) listRetention(ctx context.Context, span keyspan.Span) error {

@@ -23,7 +23,7 @@ func newSealCommand(app *app) *cobra.Command {
 			"To seal a span and remove its rows, use \"delete-range --seal\".",
 		Example: "  tidemark seal create --prefix acme/ --name freeze-acme\n  tidemark seal list\n  tidemark seal remove freeze-acme",
 	}
-	command.AddCommand(newSealCreateCommand(app), newSealListCommand(app), newSealRemoveCommand(app))
+	command.AddCommand(newSealCreateCommand(app), newSpanListCommand(app, "List the seals", app.listSeals), newSealRemoveCommand(app))
 	return command
 }
 
@@ -84,8 +84,7 @@ func getSealSpan(seal client.Seal) keyspan.Span {
 	return keyspan.Span{Start: seal.Span.Start, End: seal.Span.End}
 }
 
-func newSealListCommand(app *app) *cobra.Command {
-	const summary = "List the seals"
+func newSpanListCommand(app *app, summary string, listSpan func(context.Context, keyspan.Span) error) *cobra.Command {
 	var spans spanFlags
 	command := &cobra.Command{
 		Use: "list [SPAN]", Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
@@ -94,7 +93,7 @@ func newSealListCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.listSeals(command.Context(), span)
+			return listSpan(command.Context(), span)
 		},
 	}
 	spans.addTo(command)
