@@ -1,0 +1,69 @@
+import type { Timestamp } from "./arguments";
+import type { Binding } from "./binding";
+import type { Connection } from "./connection";
+import type * as feed from "./generated/api/tidemarkpb/feed";
+import { methods } from "./methods";
+import { Failure, Retry } from "./retry";
+import { decodeSpan, type Span } from "./span";
+
+/** Even a stalled feed has a response every three seconds. */
+const SILENCE_MS = 6000;
+
+/** An event of a feed. The timestamp of a change is its commit. */
+export type FeedEvent =
+  /** origin is the timestamp that reads return. It differs from timestamp only for a loaded row. */
+  | { type: "put"; timestamp: bigint; key: Buffer; value: Buffer; origin: bigint }
+  | { type: "delete"; timestamp: bigint; key: Buffer }
+  /** Removes the rows in span that have a lower timestamp and an origin at or below cutoff. One purge's events share purgeId. */
+  | { type: "deleteRange"; timestamp: bigint; span: Span; cutoff: bigint; purgeId: string }
+  /** No later event has a timestamp at or below this one. */
+  | { type: "resolved"; timestamp: bigint; clusterId: bigint };
+
+export interface WatchOptions {
+  /** The feed has the changes above this timestamp. The default is now. */
+  fromTimestamp?: Timestamp | undefined;
+  /** The feed ends once it has resolved this timestamp. */
+  untilTimestamp?: Timestamp | undefined;
+  /** That of the event which resolved fromTimestamp. On any other cluster, the feed fails with CLUSTER_REPLACED. */
+  clusterId?: bigint | undefined;
+  /** Ends the feed, which then throws the signal's reason. */
+  signal?: AbortSignal | undefined;
+}
+
+function decodeChange({ timestamp, key, value, origin, span, cutoff, purgeId, delete: isDelete }: feed.Change): FeedEvent {
+  if (span) {
+    return { type: "deleteRange", timestamp, span: decodeSpan(span), cutoff, purgeId };
+  }
+  return isDelete ? { type: "delete", timestamp, key } : { type: "put", timestamp, key, value, origin };
+}
+
+/** Yields the events of request, which this advances to the last resolved timestamp. The client's timeout limits only the start. */
+export async function* readEvents(
+  connection: Connection,
+  binding: Binding,
+  request: feed.WatchRequest,
+  signal: AbortSignal | undefined,
+): AsyncGenerator<FeedEvent, void> {
+  let retry = new Retry(connection.timeoutMs, binding);
+  for (let resolvedTimestamp = 0n; ;) {
+    let failure: Failure | undefined;
+    for await (const response of connection.readStream(methods.watch, request, SILENCE_MS, binding, signal)) {
+      if (response instanceof Failure) {
+        failure = response;
+        break;
+      }
+      for (const change of response.changes) {
+        yield decodeChange(change);
+      }
+      if (response.resolvedTimestamp > resolvedTimestamp) {
+        resolvedTimestamp = request.fromTimestamp = response.resolvedTimestamp;
+        retry = new Retry(Infinity, binding);
+        yield { type: "resolved", timestamp: resolvedTimestamp, clusterId: response.clusterId };
+      }
+    }
+    if (!failure) {
+      return;
+    }
+    await retry.waitAfterFailure(failure);
+  }
+}

@@ -1,0 +1,15 @@
+export type { Timestamp } from "./arguments";
+export { Batch, type TimestampOffsets } from "./batch";
+export { Client, type ClientOptions, type DeleteRangeOptions, type PurgeResult, type WriteResult } from "./client";
+export { type Counter, parseCounter } from "./counter";
+export { type ErrorCode, type ErrorDetails, hasErrorCode, TidemarkError } from "./errors";
+export type { FeedEvent, WatchOptions } from "./feed";
+export { ErasureDelayReason, LedgerState, PurgeState } from "./generated/api/tidemarkpb/purges";
+export type { Hold, Holds } from "./holds";
+export type { Receipt, Receipts } from "./receipts";
+export type { Retention, RetentionOptions, RetentionPolicy } from "./retention";
+export type { MultiGetOptions, Page, ReadOptions, Row, ScanOptions } from "./scan";
+export type { Seal, Seals } from "./seals";
+export { type Key, Span } from "./span";
+export { type Credentials, loadCredentials } from "./tls";
+export * as tuples from "./tuples";
