@@ -1,7 +1,7 @@
 version: v2
 modules:
   - path: .
-    excludes: [bin, experiments, examples, tools]
+    excludes: [bin, clients, experiments, tools]
 breaking:
   use: [FILE]
   except: [RPC_SAME_IDEMPOTENCY_LEVEL]

@@ -41,7 +41,10 @@ func TestSystemdUnitHasNoStartLimit(t *testing.T) {
 }
 
 func TestReleaseNumberIsTheSameEverywhere(t *testing.T) {
-	for path, prefix := range map[string]string{"CHANGELOG.md": "## ", "docs/upgrades.md": "| ", "clients/python/pyproject.toml": `version = "`} {
+	for path, prefix := range map[string]string{
+		"CHANGELOG.md": "## ", "docs/upgrades.md": "| ", "clients/python/pyproject.toml": `version = "`,
+		"clients/typescript/package.json": `  "version": "`, "docs/typescript.md": "npm install PATH/wilvane-tidemark-",
+	} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(content), "\n"+prefix+version.Release), path)

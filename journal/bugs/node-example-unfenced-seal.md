@@ -9,6 +9,6 @@ node could seal and purge a span after a later `seal remove`.
 
 **Fix.** The example gets a default cutoff of the spans as its fence, keeps it for every attempt, and replaces it after `STALE_FENCE`.
 
-**Test.** "a purge with a seal has a fence that a later removal of the seal makes stale", in `examples/node/src/tidemark.test.ts`.
+**Test.** "a purge with a seal has a fence that a later removal of the seal makes stale", in `clients/typescript/tests`.
 
 **Cost.** One more call for each purge with a seal. Latency was not measured.

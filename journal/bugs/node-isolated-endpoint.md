@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** It asks further endpoints within the limit, and continues with the one that answered.
 
-**Test.** "a purge continues with the endpoint that fixes its cutoff", in `examples/node`.
+**Test.** "a purge continues with the endpoint that fixes its cutoff", in `clients/typescript/tests`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ State: fixed
 **Fix.** The limit starts at the top of `write`. Further endpoints are asked after each tenth of it, and the clusters are compared
 afterwards. `cutoffTimeoutMs` raises the limit for a distant caller.
 
-**Test.** "a purge through a paused endpoint keeps the rows written after its time limit", in `examples/node`.
+**Test.** "a cutoff that arrives after its time limit is discarded", in `clients/typescript/tests`.
 
 **Cost.** Connecting counts against the limit.

@@ -12,6 +12,6 @@ State: fixed
 **Fix:** It sets both as the other clients do, and refuses a scan without a span.
 
 **Tests:** "a purge with the default cutoff is refused under the name of one with another cutoff", "only the rerun of a named purge needs no cutoff"
-and "a scan without a span is refused" in `examples/node`.
+and "an invalid cutoff, name, option or bound removes nothing" in `clients/typescript/tests`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** The first call learns it, and refuses endpoints of two clusters. Every attempt goes through `callNode`, which attaches the ID.
 
-**Test.** "no call reaches another cluster that takes over an address", in `examples/node`.
+**Test.** "no call reaches another cluster that takes over an address", in `clients/typescript/tests`.
 
 **Cost.** The first call waits up to a second for a silent endpoint, unless `clusterId` is set.

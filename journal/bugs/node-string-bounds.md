@@ -9,6 +9,6 @@ State: fixed
 **Fix.** The types and a check at run time accept only `Uint8Array`. `write` also copies its batch, since it encodes it only after the
 cutoff has arrived.
 
-**Test.** "strings are refused as keys, bounds and values" and "a purge keeps its bounds when their buffer is reused", in `examples/node`.
+**Test.** "strings are refused as keys, bounds and values" and "a write is not affected by later changes of its buffers or its batch", in `clients/typescript/tests`.
 
 **Cost.** One copy of each batch; not measured.
