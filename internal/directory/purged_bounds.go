@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -43,6 +45,9 @@ type boundKey struct {
 type boundProgress struct {
 	// recordSequence is that of the first record of the shard without the bound that this process has seen, or zero.
 	recordSequence uint64
+	// gcThreshold is that of the first checkpoint after the merge that this process has seen, or zero.
+	gcThreshold         hlc.Timestamp
+	hasRequestedRewrite bool
 	// cleanupNumber is that of the first cleanup to start after the key has left the live data, or zero.
 	cleanupNumber int
 }
@@ -123,21 +128,41 @@ func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.R
 	}
 	progress := pass.keepProgress(boundKey{id, bound.Timestamp})
 	isMergeOpen := timestamp == hlc.MaxTimestamp
-	switch {
-	case isMergeOpen || progress.cleanupNumber != 0:
-	case local.GetCheckpointState().HighestTimestamp < timestamp:
-		local.RequestCheckpoint()
-	default:
-		if target := local.GetMachine().GetTree().GetTombstoneErasureTarget(timestamp); target == 0 {
-			progress.cleanupNumber = pass.startedCleanupCount + 1
-		} else if target <= state.GCThreshold {
-			pass.targets.Shards[id] = max(pass.targets.Shards[id], target)
-		}
+	if !isMergeOpen && progress.cleanupNumber == 0 && pass.eraseFromCheckpoint(local, timestamp, progress) {
+		progress.cleanupNumber = pass.startedCleanupCount + 1
 	}
 	pass.requestCleanup(progress)
 	if isMergeOpen || !pass.requestClusterErasure(state, bound, progress) || !pass.isErased(progress) {
 		pass.builder.AddSpan(state.Descriptor.GetKeySpan(), hlc.Timestamp(bound.PurgeTimestamp-1))
 	}
+}
+
+// eraseFromCheckpoint starts the next step for the merge at timestamp, and reports whether none remains. The merge has copied the
+// tombstones above its GC threshold, so their fragments can be joined. The others must be dropped.
+func (pass *boundPass) eraseFromCheckpoint(local *replica.Replica, timestamp hlc.Timestamp, progress *boundProgress) bool {
+	tree, published := local.GetMachine().GetTree(), local.GetCheckpointState()
+	if published.HighestTimestamp < timestamp {
+		local.RequestCheckpoint()
+		return false
+	}
+	if isStored, _ := tree.FindTombstonesThrough(timestamp); !isStored {
+		return true
+	}
+	progress.gcThreshold = cmp.Or(progress.gcThreshold, published.GCThreshold)
+	if _, isNeeded := tree.FindTombstonesThrough(progress.gcThreshold); isNeeded {
+		pass.targets.Shards[local.GetShardID()] = max(pass.targets.Shards[local.GetShardID()], progress.gcThreshold)
+		progress.hasRequestedRewrite = false
+		return false
+	}
+	if !progress.hasRequestedRewrite {
+		progress.hasRequestedRewrite = true
+		tree.RequestTombstoneRewrite()
+	}
+	if tree.NeedsTombstoneRewrite() {
+		local.RequestCheckpoint()
+		return false
+	}
+	return true
 }
 
 // requestClusterErasure asks every node to erase bound, once the directory has replaced the rows with it. It reports whether all have.
@@ -154,15 +179,16 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 	return pass.catalog.GetCluster().GetBoundsErasedThrough() >= timestamp
 }
 
-// eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for the history,
+// eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for GetMinSystemHistory,
 // so the log may keep its entries as long.
 func (pass *boundPass) eraseFromNode(timestamp hlc.Timestamp) {
 	store, progress := pass.options.Store, pass.keepProgress(boundKey{timestamp: uint64(timestamp)})
 	if pass.isErased(progress) {
 		pass.erasedThrough = max(pass.erasedThrough, uint64(timestamp))
 	}
-	if progress.cleanupNumber == 0 && timestamp.Add(store.Erasure.GetHistory()) <= pass.options.Clock.GetPhysicalTime() {
+	if progress.cleanupNumber == 0 && timestamp.Add(store.Erasure.GetMinSystemHistory()) <= pass.options.Clock.GetPhysicalTime() {
 		pass.targets.Log = max(pass.targets.Log, timestamp+1)
+		pass.targets.DirectoryThreshold = max(pass.targets.DirectoryThreshold, timestamp)
 		hasKey := store.Scheduler.GetLogWatermark() <= timestamp
 		if local := store.FindReplica(identity.DirectoryShardID); local != nil && local.GetMachine().GetTree().GetErasedThrough() < timestamp {
 			if hasKey = true; timestamp <= local.GetState().GCThreshold {

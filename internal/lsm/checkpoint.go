@@ -127,12 +127,16 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 	checkpoint.limitThresholds()
 	spec := TreeSpec{tree.shardID, tree.replicaID, view.span.Intersect(checkpoint.spanLimit), checkpoint.metadata}
 	stageCheckpoint, isNarrowed := checkpoint.stageAdvance, !spec.Span.Equal(view.span)
-	if isNarrowed {
+	rewritesTombstones := isNarrowed || tree.NeedsTombstoneRewrite()
+	if rewritesTombstones {
 		stageCheckpoint = checkpoint.stageChild
 	}
 	staged := stageCheckpoint(view.version, spec, flushed)
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err
+	}
+	if rewritesTombstones { // This precedes installVersion, so it also serves a request that has arrived meanwhile.
+		tree.needsTombstoneRewrite.Store(false)
 	}
 	if isNarrowed {
 		tree.splitCount.Add(1)

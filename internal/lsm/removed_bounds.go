@@ -1,21 +1,30 @@
 package lsm
 
-import "github.com/wilvane/tidemark/internal/hlc"
+import (
+	"slices"
 
-// GetTombstoneErasureTarget returns the value of GetErasedThrough at which the published checkpoint loses its last tombstone
-// that committed at or below timestamp. It is zero if the checkpoint has none. It does no I/O.
-func (tree *Tree) GetTombstoneErasureTarget(timestamp hlc.Timestamp) (target hlc.Timestamp) {
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+)
+
+// FindTombstonesThrough reports whether the checkpoint may store a tombstone that committed at or below timestamp,
+// and whether a table may still need one.
+func (tree *Tree) FindTombstonesThrough(timestamp hlc.Timestamp) (isStored, isNeeded bool) {
 	view := tree.peekView()
 	if view == nil {
-		return timestamp
+		return true, true
 	}
-	for _, batch := range view.record.TombstoneBatches {
-		if hlc.Timestamp(batch.MinCommit) <= timestamp {
-			target = max(target, hlc.Timestamp(batch.MaxCommit))
-		}
-	}
-	return target
+	isStored = slices.ContainsFunc(view.record.TombstoneBatches, func(batch *manifestpb.TombstoneBatch) bool {
+		return hlc.Timestamp(batch.MinCommit) <= timestamp
+	})
+	return isStored, isStored && hlc.Timestamp(view.record.TombstonesDroppedThrough) < timestamp
 }
+
+// RequestTombstoneRewrite makes the next checkpoint store all tombstones anew, with joined fragments and without the dropped ones.
+func (tree *Tree) RequestTombstoneRewrite() { tree.needsTombstoneRewrite.Store(true) }
+
+// NeedsTombstoneRewrite reports whether no checkpoint has served the last RequestTombstoneRewrite.
+func (tree *Tree) NeedsTombstoneRewrite() bool { return tree.needsTombstoneRewrite.Load() }
 
 // RemoveSupersededData removes the spare and obsolete tables, and the superseded records of the manifest.
 func (engine *Engine) RemoveSupersededData() error {

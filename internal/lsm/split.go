@@ -88,7 +88,7 @@ func (checkpoint *Checkpoint) stageChild(parent *version, spec TreeSpec, flushed
 	return parent.engine.stageVersion(parent.record, change, tables, index)
 }
 
-// listTombstonesAbove returns the tombstones that committed above timestamp.
+// listTombstonesAbove returns the tombstones that committed above timestamp, without the bounds that merges have removed.
 func listTombstonesAbove(index *tombstone.Index, timestamp hlc.Timestamp) []tombstone.Tombstone {
 	var tombstones []tombstone.Tombstone
 	for candidate := range index.All() {
@@ -96,7 +96,7 @@ func listTombstonesAbove(index *tombstone.Index, timestamp hlc.Timestamp) []tomb
 			tombstones = append(tombstones, candidate)
 		}
 	}
-	return tombstones
+	return tombstone.JoinFragments(tombstones)
 }
 
 // FindSplitKey returns the shortest key near the middle of the tree's bytes, strictly inside its

@@ -346,11 +346,7 @@ func TestBoundaryStaysWhileItsPurgedSpanHasARow(t *testing.T) {
 func TestPurgedBoundaryLeavesEveryFile(t *testing.T) {
 	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
 		scenario.putEveryKey()
-		key := append(makeKey(3), "/customer-name/"...)
-		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}))
-		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
-			scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(key, done) })
-		}))
+		key := scenario.splitAtNewRow()
 		countKeys := func() (count int) {
 			for _, holder := range scenario.machines {
 				count += holder.countValue(key[len(key)-len(marker{}):])
@@ -369,11 +365,7 @@ func TestPurgedBoundaryLeavesEveryFile(t *testing.T) {
 // The absent node's log and copy of the directory have the bound.
 func TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge(t *testing.T) {
 	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
-		key := append(makeKey(3), "/customer-name/"...)
-		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}))
-		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
-			scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(key, done) })
-		}))
+		key := scenario.splitAtNewRow()
 		receipt := scenario.purgeKeys(3, 4)
 		scenario.runFor(scenario.historyDuration / 2)
 		scenario.purgeKeys(3, 4) // Its tombstones end and start at the bound.
@@ -384,4 +376,38 @@ func TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge(t *testing.T) {
 			assert.Zero(scenario.t, holder.countValue(key[len(key)-len(marker{}):]), "node %d", holder.id)
 		}
 	})
+}
+
+// The deadline has no time for a second history, which the directory's replaced rows or a later tombstone would take.
+func TestPurgedBoundMeetsAShortDeadline(t *testing.T) {
+	for _, history := range []time.Duration{6 * time.Second, 30 * time.Second} {
+		configure := func(parameters *parameters) {
+			configureAutomaticMerges(parameters)
+			parameters.historyDuration, parameters.erasureDeadline = history, history+15*time.Second
+		}
+		t.Run(history.String(), func(t *testing.T) {
+			runScenario(t, configure, func(scenario *scenario) {
+				scenario.putEveryKey()
+				key := scenario.splitAtNewRow()
+				receipt := scenario.purgeKeys(3, 4)
+				scenario.runFor(history - time.Second)
+				scenario.purgeKeys(2, 5) // Its tombstones end and start at the bound.
+				isErased := func() bool { return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED }
+				require.True(scenario.t, scenario.waitUntil(isErased, 15*time.Second))
+				for _, holder := range scenario.machines {
+					assert.Zero(scenario.t, holder.countValue(key[len(key)-len(marker{}):]), "node %d", holder.id)
+				}
+			})
+		})
+	}
+}
+
+// splitAtNewRow returns a key between keys 3 and 4 that is a row and a shard bound.
+func (scenario *scenario) splitAtNewRow() []byte {
+	key := append(makeKey(3), "/customer-name/"...)
+	require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}))
+	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+		scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(key, done) })
+	}))
+	return key
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -42,7 +43,7 @@ func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.T
 	if age >= scheduler.Erasure.GetHistory() || state.GCThreshold == 0 {
 		return gcTime
 	}
-	limit := max(state.GCThreshold, state.RequestedGCThreshold).Add(state.GCPolicy.GetHistory())
+	limit := max(state.GCThreshold, state.RequestedGCThreshold).Add(scheduler.getShardHistory(local))
 	if state.AppliedTerm >= local.Replica.GetRoute().Term { // Otherwise the log may hold a later threshold.
 		if local.maxStartTime == 0 {
 			local.maxStartTime = limit.Add(scheduler.Erasure.GetGCInterval() - age)
@@ -53,6 +54,15 @@ func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.T
 		return scheduler.limitGCLag(limit, gcTime)
 	}
 	return min(gcTime, limit)
+}
+
+// getShardHistory returns the history of the regular steps of a shard's GC threshold.
+func (scheduler *Scheduler) getShardHistory(local Shard) time.Duration {
+	logged := local.Replica.GetState().GCPolicy.GetHistory()
+	if local.ID.IsSystem() {
+		return max(logged, scheduler.Erasure.GetHistory())
+	}
+	return logged
 }
 
 // advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
@@ -85,12 +95,16 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	}
 	scheduler.evictResults(local, now)
 	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
-	interval, threshold := scheduler.Erasure.GetGCInterval(), scheduler.limitGCTime(local, physicalTime).Add(-state.GCPolicy.GetHistory())
+	interval, threshold := scheduler.Erasure.GetGCInterval(), scheduler.limitGCTime(local, physicalTime).Add(-scheduler.getShardHistory(local))
+	isBoundDue := local.ID == identity.DirectoryShardID && state.GCThreshold < scheduler.Erasure.early.DirectoryThreshold
+	if isBoundDue {
+		threshold = max(threshold, scheduler.Erasure.early.DirectoryThreshold)
+	}
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.Span))
 	// After the history was raised, threshold stays below the shard's for the added time.
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
 	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
-	if isStepDue || scheduler.isEarlyGCDue(local, heldThreshold) {
+	if isStepDue || isBoundDue || scheduler.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
@@ -103,11 +117,13 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 // proposeGCPolicy makes a leader log the node's policy if that is newer than its shard's, and differs for the shard.
 func (scheduler *Scheduler) proposeGCPolicy(local Shard) {
 	policy, logged := scheduler.Erasure.policy.Load(), local.Replica.GetState().GCPolicy
+	if local.ID.IsSystem() && policy != nil && policy.Version >= logged.GetVersion() {
+		policy = policy.CopyWithoutHolds()
+		policy.HistoryNanoseconds = int64(scheduler.Erasure.GetMinSystemHistory())
+		policy.Version = max(policy.Version, logged.GetVersion()+1) // Releases before 0.9.0 logged this version with the whole history.
+	}
 	if policy.GetVersion() <= logged.GetVersion() {
 		return
-	}
-	if local.ID.IsSystem() {
-		policy = policy.CopyWithoutHolds()
 	}
 	if policy = policy.ClipTo(local.Replica.GetState().Descriptor.GetKeySpan()); !policy.HasSameEffect(logged) {
 		command := &shardpb.Command{Kind: &shardpb.Command_SetGcPolicy{SetGcPolicy: policy}}

@@ -69,6 +69,7 @@ func (scheduler *Scheduler) TruncateLog() {
 		return
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
+	target = max(target, scheduler.Erasure.early.Log)
 	isUrgent := logBytes > limit*5/4 || lowestTimestamp < target
 	// At one segment per call, the erasure of a backlog would take a MaintenanceInterval for each.
 	var previous []raftlog.Pin

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -10,12 +12,20 @@ import (
 // EarlyTargets are watermarks that some files should reach ahead of the schedule, because they may have a purged shard bound.
 type EarlyTargets struct {
 	Log hlc.Timestamp
+	// DirectoryThreshold is a GC threshold for the directory shard that GetMinSystemHistory permits.
+	DirectoryThreshold hlc.Timestamp
 	// Each of Shards is at most the shard's GC threshold.
 	Shards map[identity.ShardID]hlc.Timestamp
 }
 
 // SetEarlyTargets replaces the previous targets.
 func (schedule *ErasureSchedule) SetEarlyTargets(targets EarlyTargets) { schedule.early = targets }
+
+// GetMinSystemHistory returns the history that the system shards log. They keep the cluster's, except that the directory drops the
+// rows with a purged bound after this one: the purge has used up one history before the merge replaces those rows.
+func (schedule *ErasureSchedule) GetMinSystemHistory() time.Duration {
+	return min(max(2*schedule.GetSlack()-minErasureReserve, SweepInterval), schedule.GetHistory())
+}
 
 // GetPolicy returns the node's copy of the cluster's policy, or nil.
 func (schedule *ErasureSchedule) GetPolicy() *shardpb.GCPolicy { return schedule.policy.Load() }
