@@ -19,9 +19,9 @@ const (
 	// An ordinary purge, of up to maxOrdinaryPurgeBytes, has ordinaryReserveFactor times the reserve of the others.
 	maxOrdinaryPurgeBytes = 1 << 10
 	ordinaryReserveFactor = 4
-	// shortRequestLifetime replaces shard.RequestLifetime for the results of a shard that exceeds MemoryLimits.ResultBytes.
+	// minRequestLifetime is how long even a shard that exceeds MemoryLimits.ResultBytes keeps a result.
 	// It is the default timeout of the clients' calls.
-	shortRequestLifetime = 30 * time.Second
+	minRequestLifetime = 30 * time.Second
 )
 
 // MemoryLimits bound the input that a leader logs and that no replica can evict. Zero means no limit.
@@ -143,10 +143,15 @@ func (replica *Replica) ExceedsResultMemory() bool {
 }
 
 // getEvictionBound returns the ID timestamp below which the leader evicts results. A retry of such a write gets REQUEST_EXPIRED.
+// A shard that exceeds its limit shortens the period that its results cover by the same ratio, and by an eighth for further writes.
 func (replica *Replica) getEvictionBound() hlc.Timestamp {
-	oldest, _ := replica.getRequestWindow()
-	if replica.ExceedsResultMemory() {
-		return oldest.Add(shard.RequestLifetime - shortRequestLifetime)
+	expiryBound, _ := replica.getRequestWindow()
+	if !replica.ExceedsResultMemory() {
+		return expiryBound
 	}
-	return oldest
+	now := expiryBound.Add(shard.RequestLifetime)
+	period := now - min(max(replica.machine.GetOldestRequestTimestamp(), expiryBound), now)
+	limitBytes := replica.memoryLimits.ResultBytes
+	keptFraction := float64(limitBytes) / float64(max(replica.machine.GetResultStats().MemoryBytes, limitBytes)) * 7 / 8
+	return now.Add(-max(time.Duration(float64(period)*keptFraction), minRequestLifetime))
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// maxSealedResultCount bounds what the next request of a sealed client decodes. A client with more results stays active.
 	maxSealedResultCount = 16
+	// An expiry seals minSegmentClientCount or more clients, because a sealed record takes a third of the memory of an active one.
+	minSegmentClientCount = 256
 	// activeClientBytes is the memory of an active client with one block of results, including its slots in the index.
 	activeClientBytes = int64(unsafe.Sizeof(clientResults{})) + 48
 	resultBlockBytes  = int64(unsafe.Sizeof(storedResult{})) * maxResultBlockLength
@@ -36,8 +38,13 @@ func (table *resultTable) activateClient(clientID uint64) *clientResults {
 
 // sealExcessClients moves the active clients to segments if there are too many.
 func (table *resultTable) sealExcessClients() {
+	table.sealClientsFrom(maxSegmentClientCount)
+}
+
+// sealClientsFrom moves the active clients to segments if minClientCount of them have become active since the last time.
+func (table *resultTable) sealClientsFrom(minClientCount int) {
 	limit := cmp.Or(table.activeClientLimit, maxSegmentClientCount)
-	if table.clients.count < table.unsealableCount+limit {
+	if table.clients.count < table.unsealableCount+min(limit, minClientCount) {
 		return
 	}
 	var records []*shardpb.ClientResults

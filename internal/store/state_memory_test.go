@@ -87,6 +87,8 @@ func TestResultsOfSingleUseClientsStayWithinTheirBudget(t *testing.T) {
 		}
 		cluster.world.RunFor(time.Second)
 		require.Less(t, leader.store.GetStats().ResultBytes, int64(memoryBytes/4))
+		earlier := requests[max(len(requests)-60*writesPerSecond, 0)]
+		require.Nil(t, cluster.sendRequest(leader, earlier, time.Second).Error, "the results of 60 s fit in the budget")
 	}
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, cluster.sendRequest(leader, requests[0], time.Second).Error.GetCode())
 	latest, retry := cluster.put("a", "other"), cluster.sendRequest(leader, requests[len(requests)-10*writesPerSecond], time.Second)

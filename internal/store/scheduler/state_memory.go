@@ -55,14 +55,19 @@ func (scheduler *Scheduler) setMemoryLimits(shards []Shard) {
 			UserTombstoneBytes:       budgets.TombstoneBytes / totals.shardCount / userShareDivisor,
 			MaxTombstoneBytes:        computeLimit(budgets.MaxTombstoneBytes, otherTombstoneBytes),
 			SealBytes:                computeLimit(budgets.SealBytes, totals.sealBytes-local.usage.sealBytes),
-			ResultBytes:              computeLimit(budgets.ResultBytes, totals.resultBytes-local.usage.resultBytes),
+			ResultBytes:              computeLimit(scheduler.getResultBudget(), totals.resultBytes-local.usage.resultBytes),
 		})
 	}
 }
 
+// getResultBudget lets the results use most of the tombstone budget while no tombstones need it.
+func (scheduler *Scheduler) getResultBudget() int64 {
+	return max(scheduler.Budgets.ResultBytes, scheduler.Budgets.TombstoneBytes*7/8-scheduler.sweep.totals.tombstoneBytes)
+}
+
 // evictResults makes a leader whose stored results exceed their limit evict them, without a step of the GC threshold.
 func (scheduler *Scheduler) evictResults(local Shard, now time.Duration) {
-	isNodeAboveBudget := scheduler.sweep.totals.resultBytes > scheduler.Budgets.ResultBytes
+	isNodeAboveBudget := scheduler.sweep.totals.resultBytes > scheduler.getResultBudget()
 	if leader := local.Replica; isNodeAboveBudget && now >= local.nextEvictionTime && leader.ExceedsResultMemory() {
 		local.nextEvictionTime = now + evictionInterval
 		advance := &shardpb.AdvanceGC{Threshold: uint64(leader.GetState().RequestedGCThreshold)}
