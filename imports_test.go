@@ -35,9 +35,9 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/visibility", "internal/transport"},
 	{"internal/table", "internal/framed", "internal/rowblock"},
-	{"internal/recipient", "internal/bootstrap", "internal/replica/raft"},
+	{"internal/recipient", "internal/bootstrap", "internal/replica/raft", "internal/stagetrace"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
-	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/tcpdial", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug", "internal/virtualtime", "internal/stagetrace", "internal/limiter"},
+	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/tcpdial", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug", "internal/virtualtime", "internal/limiter"},
 }
 
 func isWithin(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }

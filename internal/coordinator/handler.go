@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -27,6 +28,8 @@ type shardHandler struct {
 	// mergeGeneration is that of the shard on arrival.
 	mergeGeneration uint64
 	respond         func(*coordinatorpb.ShardResponse)
+	// trace follows a read or write of a data shard.
+	trace stagetrace.Trace
 }
 
 func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *coordinatorpb.ShardRequest,
@@ -121,7 +124,14 @@ func (handler *shardHandler) serveRequest() {
 			IsSystem: sent.IsSystem, Key: sent.Key, End: sent.End, ShardId: sent.ShardId, Generation: sent.Generation, Term: sent.Term,
 		}
 	}
+	operation := "forwarded_write"
+	if request.Write == nil {
+		operation = "forwarded_read"
+	}
 	respond := func(response *pb.Response) {
+		if handler.trace.IsForwarded {
+			options.Store.GetStages().FinishTrace(&handler.trace, operation, response.Error)
+		}
 		if response.Error != nil {
 			handler.finish(&coordinatorpb.ShardResponse{Error: response.Error})
 		} else {
@@ -132,14 +142,18 @@ func (handler *shardHandler) serveRequest() {
 		respondOnLoop := respond
 		respond = func(response *pb.Response) { options.Loop.Post(func() { respondOnLoop(response) }) }
 	}
-	switch {
-	case handler.request.IsSystem:
+	if handler.request.IsSystem {
 		options.Store.ServeSystem(request, respond)
-	case user != "":
-		handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
-	default:
-		options.Store.Serve(request, respond)
+		return
 	}
+	handler.trace = stagetrace.Trace{ArrivalTime: options.Loop.GetCycleTime(), IsForwarded: true}
+	options.Store.GetStages().ServeRequest(&handler.trace, request, func() {
+		if user != "" {
+			handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
+		} else {
+			options.Store.Serve(request, respond)
+		}
+	})
 }
 
 // readState answers from a linearizable read of the shard's state.

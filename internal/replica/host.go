@@ -186,7 +186,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, peers: flow.NewPeers(options.Node), peersByNode: map[identity.NodeID]*peer{}}
-	host.Stages = stagetrace.NewRecorder(options.Loop.GetMonotonicTime)
+	host.Stages = stagetrace.NewRecorder(options.Loop)
 	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128

@@ -118,11 +118,14 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
 	}
 	stageDuration := prometheus.NewDesc(metrics.NamePrefix+"stage_duration_seconds",
-		"Time that a sample of the reads and writes spends in each stage.", []string{"stage"}, nil)
+		"Time that a sample of the requests spends in each stage.", []string{"stage"}, nil)
 	for stage := range stagetrace.StageCount {
-		count, sum, cumulativeCounts := server.Node.Store.GetStages().GetHistogram(stage)
+		count, sum, cumulativeCounts := server.Node.Store.GetStages().Histograms[stage].GetCounts()
 		output <- prometheus.MustNewConstHistogram(stageDuration, count, sum, cumulativeCounts, stage.String())
 	}
+	count, sum, cumulativeCounts := server.Node.Store.GetLogSyncDurations().GetCounts()
+	output <- prometheus.MustNewConstHistogram(prometheus.NewDesc(metrics.NamePrefix+"log_sync_duration_seconds",
+		"Time to write and sync one batch of the log.", nil, nil), count, sum, cumulativeCounts)
 	for component, stats := range sample.stats {
 		visitNumbers(component, reflect.ValueOf(stats), func(name string, value float64) {
 			emit(prometheus.UntypedValue, name, "Internal statistic; it may change between releases.", value)

@@ -41,6 +41,8 @@ type Config struct {
 	History, ErasureDeadline, MaxClockOffset time.Duration
 	// CycleInterval is the longest time between event loop cycles under load.
 	CycleInterval time.Duration
+	// SlowRequestThreshold is the duration from which a request is logged. Zero logs none.
+	SlowRequestThreshold time.Duration
 	// SplitBytes replaces that field of Tuning.
 	SplitBytes int64
 	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
@@ -98,6 +100,8 @@ func (config *Config) ValidateSettings() error {
 		return fmt.Errorf("--max-clock-offset is %s, below the minimum of 1ms", config.MaxClockOffset)
 	case config.CycleInterval != 0 && (config.CycleInterval < minCycleInterval || config.CycleInterval > maxCycleInterval):
 		return fmt.Errorf("--cycle-interval is %s, expected 0, or %s to %s", config.CycleInterval, minCycleInterval, maxCycleInterval)
+	case config.SlowRequestThreshold < 0:
+		return fmt.Errorf("--slow-request-threshold is %s, expected 0 or a positive duration", config.SlowRequestThreshold)
 	case config.Tuning.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
 	case config.SnapshotBytesPerSecond < minSnapshotBytesPerSecond:

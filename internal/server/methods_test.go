@@ -28,7 +28,7 @@ func newRegisteredServer(t *testing.T) *Server {
 	server.Loop, err = osenv.NewLoop()
 	require.NoError(t, err)
 	server.Node = &node.Node{}
-	server.registerServices()
+	server.registerServices(nil)
 	go server.Loop.Run()
 	t.Cleanup(server.Loop.Stop)
 	server.MarkStarted()

@@ -89,7 +89,10 @@ func (store *Store) GetStats() Stats {
 	return stats
 }
 
-// GetStages returns the stage histograms of the requests.
+// GetLogSyncDurations returns the histogram of the log's syncs.
+func (store *Store) GetLogSyncDurations() *stagetrace.Histogram { return store.log.GetSyncDurations() }
+
+// GetStages returns the recorder of the node's requests.
 func (store *Store) GetStages() *stagetrace.Recorder { return store.host.Stages }
 
 // HasReplicas reports whether a replica is running.

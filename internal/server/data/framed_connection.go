@@ -244,7 +244,7 @@ func (connection *framedConnection) startRequest() error {
 	if message == nil {
 		return err
 	}
-	call, err := connection.admitMessage(message, connection.server.GetUptime(), 0)
+	call, err := connection.admitMessage(message, connection.server.Loop.GetMonotonicTime(), 0)
 	if call != nil {
 		call.start()
 	}

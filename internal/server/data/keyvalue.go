@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/guard"
 	"github.com/wilvane/tidemark/internal/server/metrics"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 var keyValueMethods = guard.Methods{
@@ -48,8 +49,9 @@ var keyValueMethods = guard.Methods{
 type keyValueService struct {
 	pb.UnimplementedKeyValueServer
 	server *Server
-	// call is the state of a unary call, each of which has its own service.
-	call guard.DataCall
+	// call and trace are the state of a unary call, each of which has its own service.
+	call  guard.DataCall
+	trace stagetrace.Trace
 }
 
 // BindCall implements guard.DataService.
@@ -125,7 +127,8 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	server, reservedBytes := service.server, service.call.ReservedBytes
 	service.call.ReservedBytes = 0
-	operation, startTime := metrics.GetOperation(request), server.GetUptime()
+	operation, trace := metrics.GetOperation(request), &service.trace
+	trace.ArrivalTime = server.Loop.GetMonotonicTime()
 	chargedBytes, failure := server.admitRequest(guard.GetCaller(ctx), request, reservedBytes)
 	if failure != nil {
 		server.Metrics.RecordRequest(operation, failure, 0)
@@ -136,19 +139,19 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 		respond := func(response *pb.Response) {
 			server.Budgets.ReleaseRequest(chargedBytes)
 			if getRowBytes(response) < guard.MinReferencedBytes {
-				server.Metrics.RecordRequest(operation, response.Error, server.GetUptime()-startTime)
+				server.recordRequest(trace, operation, response.Error)
 			}
 			done(response, response.Error)
 		}
 		start := func(refusal *pb.Response) {
-			request.ShortenCutoffTimeout(server.GetUptime() - startTime)
+			request.ShortenCutoffTimeout(server.Loop.GetMonotonicTime() - trace.ArrivalTime)
 			switch {
 			case refusal != nil:
 				respond(refusal)
 			case request.Write.IsPurge():
-				server.servePurge(guard.GetConnection(ctx), request, chargedBytes, func() bool { return ctx.Err() != nil }, respond)
+				server.servePurge(guard.GetConnection(ctx), trace, request, chargedBytes, func() bool { return ctx.Err() != nil }, respond)
 			default:
-				server.serve(request, respond)
+				server.serveTraced(trace, request, respond)
 			}
 		}
 		if server.scheduler.tryStart(request, chargedBytes) {
@@ -161,7 +164,7 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 		return response, err
 	}
 	failure = guard.GetConnection(ctx).CheckRows(getRowBytes(response))
-	if server.Metrics.RecordRequest(operation, failure, server.GetUptime()-startTime); failure != nil {
+	if server.recordRequest(trace, operation, failure); failure != nil {
 		return nil, failure
 	}
 	return response, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // Each running purge adds work to a cycle of every replica's loop, so their number bounds what a bulk job adds to the latency of others.
@@ -63,7 +64,9 @@ func (scheduler *scheduler) queuePurge(connection any, request *pb.Request, char
 }
 
 // servePurge is serve for a purge. One whose caller has gone by its turn does not run.
-func (server *Server) servePurge(connection any, request *pb.Request, chargedBytes int64, isAbandoned func() bool, respond func(*pb.Response)) {
+func (server *Server) servePurge(connection any, trace *stagetrace.Trace, request *pb.Request, chargedBytes int64, isAbandoned func() bool,
+	respond func(*pb.Response),
+) {
 	isQueued := false
 	server.scheduler.queuePurge(connection, request, chargedBytes, func(acquired lease, refusal *pb.Response) {
 		finish := func(response *pb.Response) {
@@ -76,7 +79,7 @@ func (server *Server) servePurge(connection any, request *pb.Request, chargedByt
 		case isQueued && isAbandoned():
 			finish(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the caller went before the purge started")})
 		default:
-			server.serve(request, finish)
+			server.serveTraced(trace, request, finish)
 		}
 	})
 	isQueued = true

@@ -8,13 +8,16 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/server/metrics"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // Server admits data requests, and passes them to the node.
 type Server struct {
 	*backend.Backend
 	// serve runs an admitted request, on the loop.
-	serve func(*pb.Request, func(*pb.Response))
+	serve    func(*pb.Request, func(*pb.Response))
+	recorder *stagetrace.Recorder
 	// waitingScanBudget is the part of the request budget for scans that wait for credit. retainedInputBudget
 	// holds the large messages of streams whose credit ended within them.
 	waitingScanBudget, retainedInputBudget limiter.Limiter
@@ -32,8 +35,8 @@ func NewServer(shared *backend.Backend) *Server {
 }
 
 // RegisterService registers KeyValue before the loop runs. serve runs each admitted request, on the loop.
-func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response))) {
-	server.serve = serve
+func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)), recorder *stagetrace.Recorder) {
+	server.serve, server.recorder = serve, recorder
 	server.scheduler.initialize(server.Budgets.Requests.Limit, server.Loop)
 	server.Loop.SetClientEventsEnd(server.stages.receiveRequests)
 	server.stages.encodeResponsesFunc = server.stages.encodeResponses
@@ -42,6 +45,16 @@ func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)
 		server.unflushed.flushAfterCycle(maxDelay)
 	})
 	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
+}
+
+// serveTraced passes a request that has left the queues to the node, on the loop.
+func (server *Server) serveTraced(trace *stagetrace.Trace, request *pb.Request, respond func(*pb.Response)) {
+	server.recorder.ServeRequest(trace, request, func() { server.serve(request, respond) })
+}
+
+// recordRequest ends trace, and counts its request. failure may be nil.
+func (server *Server) recordRequest(trace *stagetrace.Trace, operation metrics.Operation, failure *pb.Error) {
+	server.Metrics.RecordRequest(operation, failure, server.recorder.FinishTrace(trace, metrics.OperationNames[operation], failure))
 }
 
 // WrapExecutor makes read tasks send their responses, and keeps tasks from yielding to a backlog. Loop must be set.

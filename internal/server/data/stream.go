@@ -8,6 +8,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/server/guard"
 	"github.com/wilvane/tidemark/internal/server/metrics"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // responseBatchBytes bounds a batch of more than one response, well below the 4 MiB that
@@ -54,7 +55,7 @@ type streamCall struct {
 	// request is nil once it is served.
 	request      *pb.Request
 	tag          uint64
-	startTime    time.Duration
+	trace        stagetrace.Trace
 	chargedBytes int64
 	// scanLease is zero unless the call is a long scan.
 	scanLease lease
@@ -87,7 +88,7 @@ func (stream *clientStream) postRequests(batch []byte) (rest []byte, err error) 
 // admitRequests posts or refuses the first requests of an encoded batch, and returns the rest. Each is
 // charged before the next is decoded. Only the first may wait for memory, until the uptime deadline.
 func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) (rest []byte, err error) {
-	server, startTime := stream.server, stream.server.GetUptime()
+	server, startTime := stream.server, stream.server.Loop.GetMonotonicTime()
 	var calls []*streamCall
 	for count := 0; len(batch) > 0 && count < maxDecodedRequestCount && err == nil; count++ {
 		var message []byte
@@ -105,7 +106,7 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 		batch = rest
 	}
 	server.Loop.Post(func() {
-		queueTime := server.GetUptime() - startTime
+		queueTime := server.Loop.GetMonotonicTime() - startTime
 		for _, call := range calls {
 			call.request.ShortenCutoffTimeout(queueTime)
 			call.start()
@@ -121,8 +122,9 @@ func isLargeRequest(message []byte) bool {
 }
 
 // admitMessage returns the call of an encoded request, or queues its refusal and returns nil. It fails if message is malformed.
+// startTime is a monotonic time of the loop, and deadline an uptime.
 func (stream *clientStream) admitMessage(message []byte, startTime, deadline time.Duration) (*streamCall, error) {
-	server, call := stream.server, &streamCall{stream: stream, startTime: startTime}
+	server, call := stream.server, &streamCall{stream: stream, trace: stagetrace.Trace{ArrivalTime: startTime}}
 	reservedBytes, failure := server.Budgets.ReserveMemory(stream.caller.Name, (*pb.Request)(nil), message, deadline)
 	var err error
 	if failure != nil {
@@ -176,11 +178,11 @@ func (call *streamCall) serveRequest() {
 	request := call.request
 	call.request = nil
 	if stream := call.stream; request.Write.IsPurge() {
-		stream.server.servePurge(stream, request, call.chargedBytes, stream.isClosed.Load, call.queueResponse)
+		stream.server.servePurge(stream, &call.trace, request, call.chargedBytes, stream.isClosed.Load, call.queueResponse)
 	} else if request.Write != nil && call.isDirect {
-		stream.server.serve(request, stream.server.newWriteResponder(call))
+		stream.server.serveTraced(&call.trace, request, stream.server.newWriteResponder(call))
 	} else {
-		stream.server.serve(request, call.queueResponse)
+		stream.server.serveTraced(&call.trace, request, call.queueResponse)
 	}
 }
 
@@ -199,7 +201,7 @@ func (call *streamCall) queueResponse(response *pb.Response) {
 	if failure := server.Budgets.Responses.CheckRows(&stream.account, rowBytes); failure != nil {
 		rowBytes, response = 0, &pb.Response{Error: failure}
 	}
-	server.Metrics.RecordRequest(call.operation, response.Error, server.GetUptime()-call.startTime)
+	server.recordRequest(&call.trace, call.operation, response.Error)
 
 	if count := len(stream.batches); count == 0 || !stream.batches[count-1].hasSpace(rowBytes) {
 		stream.batches = append(stream.batches, newResponseBatch())

@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/server/admin"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
+	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
 // startStreamServer serves the data API with serve in place of a node.
@@ -38,7 +39,7 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	server.Loop, server.Node = loop, &node.Node{}
 	server.GetIdentity = func() recipient.Identity { return recipient.Identity{ClusterID: 1, NodeID: 1} }
 	server.CreateGRPCServer()
-	server.RegisterService(serve)
+	server.RegisterService(serve, stagetrace.NewRecorder(server.Loop))
 	server.scheduler.cycle.Delay = nil // Its refusals depend on the speed of the machine. runModel tests them in virtual time.
 	(&admin.Server{Backend: server.Backend}).RegisterServices()
 	go loop.Run()

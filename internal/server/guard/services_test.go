@@ -38,7 +38,7 @@ func startNodeServer(t *testing.T, routes *routing.Cache, deniesCalls bool) *gua
 	shared.CreateGRPCServer()
 	(&formation.Server{Backend: shared}).RegisterServices(shared.GRPCServer, true)
 	(&admin.Server{Backend: shared}).RegisterServices()
-	data.NewServer(shared).RegisterService(nil)
+	data.NewServer(shared).RegisterService(nil, nil)
 	go loop.Run()
 	t.Cleanup(loop.Stop)
 	return shared.GRPCServer
