@@ -46,6 +46,30 @@ Real processes ran only on an overloaded host, at 10,000 rows/s. A node with 3% 
 kept leading in its single run, in which the normal write p99 was 36 ms. Rolling restarts delayed writes by up to 180 ms in the quieter runs. One cause was the
 Go client's reconnect backoff, which a new route now ends. With that change they took 104 to 177 ms, in a run whose longest write without a fault was 72 ms.
 
+## Noisy hosts
+
+On [120 machines](fleet-of-0.8.0.md), leaderships moved 14 to 35 times per second, and a machine that lost 59% of its time kept a full share.
+A model shows both. Each node is paused for a log-normal part of the time, with a median of 6%, which changes over about 10 s.
+It assumes that the guest counts stolen time as the process's CPU time; that was not checked on the fleet.
+
+**The starved node excused itself.** Its loop delay is ignored while it has more than its part of the requests and of the CPU usage. Stolen time gave it the second,
+and any peer without a share gave every other node the first. It kept its share in 20 of 20 seeds. The excuse now ends once five peers carry 80% of its request rate,
+and the share is zero within 10 s in all 20. Clusters of five nodes behave as before.
+
+**The transfers follow real changes of the hosts.** Eighteen whole nodes with 720 shards made 8 to 11 per second in four seeds, and 1 to 2 in the intervals in which no share changed.
+`TestSharesAvoidTheWorstOfNoisyHosts` compares the rules, with 18 monitors, three seeds and 120 s each:
+
+| Rule | Change of a share per minute | Mean share | Leadership on nodes that lose over 30% |
+|---|---|---|---|
+| Release 0.8.0 | 0.67 | 0.81 | 3.2% |
+| **Without the false excuse (kept)** | 0.90 | 0.71 | 1.6% |
+| That, and [shedding waits](../experiments/delayed-shedding/README.md) for 1 s at twice the limit, or longer below | 0.70 | 0.78 | 2.2% |
+| For 4 s | 0.50 | 0.80 | 2.7% |
+| For 8 s | 0.48 | 0.82 | 3.1% |
+
+No delay makes them settle, and each leaves more calls on slow machines. A transfer pauses one shard's writes for a few round trips. At an estimated 20 ms,
+35 per second pause 0.008% of 9,000 shards, which is far less than the last column. So **leaderships still move on such hosts, about a third more than before.**
+
 ## Wrong guesses
 
 - **Equal nodes at 70% have similar loop delays.** One fell to a share of 0.46 without a fault. A node's loop delay is now ignored while it has

@@ -13,6 +13,8 @@ const (
 	busyCores = 0.5
 	// excessUsageFactor, times the mean CPU usage, is above the imbalance that the balancer leaves.
 	excessUsageFactor = 1.05
+	// A request rate that comparablePeerCount peers reach to within comparableRateFactor is ordinary: their latency shows what it costs.
+	comparablePeerCount, comparableRateFactor = 5, 0.8
 )
 
 // Load is the work of a node as a leader.
@@ -60,17 +62,20 @@ func (monitor *Monitor) sampleLoad(elapsed time.Duration) {
 }
 
 // hasExcessLoad reports whether the node has more than its part of both the requests and the CPU usage. Peers that are
-// down or lead nothing have a part too, so this holds for every node that has inherited leaderships.
+// down or lead nothing have a part too, so this holds for a node that has inherited leaderships, unless many peers have as well.
 func (monitor *Monitor) hasExcessLoad() bool {
 	own := &monitor.health.report
-	total, totalCores := own.load, own.usedCores
+	total, totalCores, comparableCount := own.load, own.usedCores, 0
 	for _, state := range monitor.sortedPeers {
 		total.Capacity += state.report.load.Capacity
 		if state.isLive {
 			total.RequestRate += state.report.load.RequestRate
 			totalCores += state.report.usedCores
+			if load := state.report.load; load.RequestRate*own.load.Capacity > comparableRateFactor*own.load.RequestRate*load.Capacity {
+				comparableCount++
+			}
 		}
 	}
-	return own.load.RequestRate*total.Capacity > total.RequestRate*own.load.Capacity &&
+	return comparableCount < comparablePeerCount && own.load.RequestRate*total.Capacity > total.RequestRate*own.load.Capacity &&
 		own.usedCores*total.Capacity > excessUsageFactor*totalCores*own.load.Capacity
 }

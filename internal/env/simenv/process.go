@@ -130,6 +130,9 @@ func (process *Process) ConsumeCPU(duration time.Duration) time.Duration {
 	return process.busyEndTime - process.world.now
 }
 
+// AddCPUTime adds duration to the result of GetCPUTime, and delays nothing.
+func (process *Process) AddCPUTime(duration time.Duration) { process.cpuTime += duration }
+
 // DelayCPU postpones the work of ConsumeCPU by duration, during which the core runs another program.
 func (process *Process) DelayCPU(duration time.Duration) {
 	process.busyEndTime = max(process.busyEndTime, process.world.now) + duration
