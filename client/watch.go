@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// watchSilenceTimeout is how long a feed waits for a node's next response. Even a stalled feed has one every three seconds.
-	watchSilenceTimeout                    = 6 * time.Second
+	// A feed waits minWatchTimeout for a connection or a response, because even a stalled one has a response every second.
+	// The first response, a slow link, and a node of release 0.8.0 can need maxWatchTimeout.
+	minWatchTimeout, maxWatchTimeout       = 2 * time.Second, 6 * time.Second
 	minWatchRetryDelay, maxWatchRetryDelay = 20 * time.Millisecond, time.Second
 )
 
@@ -97,7 +98,7 @@ func (client *Client) ListPartitions(ctx context.Context, span Span, count int) 
 // An error is yielded last. After ErrBelowGCThreshold or ErrClusterReplaced, the caller must discard its copy and scan the span again.
 func (client *Client) Watch(ctx context.Context, span Span, options WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		watch := &watch{client: client, yield: yield, request: &pb.WatchRequest{
+		watch := &watch{client: client, yield: yield, timeout: minWatchTimeout, request: &pb.WatchRequest{
 			Span: span.toProto(), FromTimestamp: uint64(options.From), UntilTimestamp: uint64(options.Until),
 		}}
 		if failure := watch.readStreams(client.BindContext(ctx), options.ClusterID); failure != nil {
@@ -113,6 +114,8 @@ type watch struct {
 	request     *pb.WatchRequest
 	hasResolved bool
 	yield       func(Event, error) bool
+	// timeout is the silence after which the next stream is cancelled.
+	timeout time.Duration
 }
 
 // readStreams repeats the call until the feed, the iteration or ctx ends.
@@ -123,13 +126,14 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 		message := fmt.Sprintf("the feed began on cluster %d, and this is cluster %d", expectedClusterID, uint64(cluster.ClusterID))
 		return &Error{Code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, Message: message, cause: ErrClusterReplaced}
 	}
-	var addresses []string
+	addresses := client.listRouteAddresses()
 	var outdated outdatedNodes
 	startDeadline := client.getTime() + client.options.Timeout
 	for delay := minWatchRetryDelay; ; addresses, delay = addresses[1:], min(2*delay, maxWatchRetryDelay) {
 		if len(addresses) == 0 {
-			addresses = client.listRouteAddresses()
+			addresses, watch.timeout = client.listRouteAddresses(), maxWatchTimeout
 		}
+		client.sortResponsiveFirst(addresses)
 		start := watch.request.FromTimestamp
 		err := watch.readStream(cluster.Attach(ctx), addresses[0])
 		if err == nil {
@@ -147,13 +151,26 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 			return failure
 		}
 		if watch.request.FromTimestamp != start {
-			delay = minWatchRetryDelay
+			failed := addresses[0]
+			others := slices.DeleteFunc(client.listRouteAddresses(), func(address string) bool { return address == failed })
+			addresses, delay, watch.timeout = slices.Concat(addresses[:1], others, addresses[:1]), minWatchRetryDelay, minWatchTimeout
 		}
 		failure.cause = client.waitForDelay(ctx, delay/2+rand.N(delay))
 		if failure.cause != nil {
 			return failure
 		}
 	}
+}
+
+// sortResponsiveFirst moves the addresses of the nodes that do not answer the client's other calls to the end.
+func (client *Client) sortResponsiveFirst(addresses []string) {
+	ranks := map[string]int{}
+	for _, connection := range client.listNodeConnections() {
+		if !connection.isResponsive(client.getTime()) {
+			ranks[connection.address] = 1
+		}
+	}
+	slices.SortStableFunc(addresses, func(left, right string) int { return ranks[left] - ranks[right] })
 }
 
 // readStream yields the events of one call. It returns nil at the end of the feed or the iteration.
@@ -170,9 +187,11 @@ func (watch *watch) readStream(ctx context.Context, address string) error {
 		return err
 	}
 	defer release()
-	silence := time.AfterFunc(watchSilenceTimeout, cancel)
+	silence := time.AfterFunc(watch.timeout, cancel)
 	defer silence.Stop()
 	stream, err := pb.NewFeedClient(channel).Watch(ctx, watch.request, grpc.ForceCodecV2(watchCodec{}))
+	silence.Reset(maxWatchTimeout)
+	timeout := watch.timeout
 	for err == nil {
 		var response *pb.WatchResponse
 		response, err = stream.Recv()
@@ -180,7 +199,10 @@ func (watch *watch) readStream(ctx context.Context, address string) error {
 		if errors.Is(err, io.EOF) || err == nil && !watch.yieldResponse(response) {
 			return nil
 		}
-		silence.Reset(watchSilenceTimeout)
+		if err == nil { // If the feed ends before it advances, it may need a longer timeout.
+			watch.timeout = maxWatchTimeout
+		}
+		silence.Reset(timeout)
 		err = cmp.Or(err, ctx.Err())
 	}
 	return err

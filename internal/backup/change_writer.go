@@ -31,8 +31,8 @@ const (
 var changeProgressMethod = rpc.NewMethod[backuppb.ChangeProgress, backuppb.ChangeProgress](151)
 
 // changeWriter writes the changes of the shards that its node leads, for one schedule of one attachment. It needs no
-// directory: each leader tells its followers how far it has got, and one that lacks this knowledge reads the repository.
-// journal/change-files.md has the design.
+// directory: each leader tells its followers how far it has got, and one that lacks this knowledge uses the coverage in its copy
+// of the attachment, or reads the repository. journal/change-files.md has the design.
 type changeWriter struct {
 	*Service
 	// target is the attachment with which the writer began.
@@ -42,6 +42,8 @@ type changeWriter struct {
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
 	hasFailed                     bool
+	// Until the monotonic time coverageExpiryTime, progress is recent enough that repeating changes costs less than reading the repository.
+	coverageExpiryTime time.Duration
 }
 
 // shardWindow is a part of one replica's changes that no known file has.
@@ -63,6 +65,30 @@ func (service *Service) updateChangeWriter() {
 		service.changeWriter = started
 		service.Loop.Post(func() { service.startTask(started.runRounds) })
 	}
+	if writer := service.changeWriter; writer != nil {
+		service.Loop.Post(func() { writer.addCoverage(attachment.Status.Repository) })
+	}
+}
+
+// addCoverage continues the oldest period of all keys that the history still reaches. After a power loss, each node would
+// otherwise read the recent files of every other one.
+func (writer *changeWriter) addCoverage(described *pb.Repository) {
+	oldest := max(writer.getOldestStart(), writer.Clock.GetPhysicalTime().Add(-writer.Purges.Holds.GetRetention().History))
+	for _, period := range described.Periods {
+		if end := hlc.Timestamp(period.EndTimestamp); period.WriterClusterId == uint64(writer.ClusterID) && end >= oldest {
+			writer.progress.raiseSpan(keyspan.Span{}, end)
+			if len(described.StaleSpans) == 0 && period == described.Periods[len(described.Periods)-1] {
+				writer.coverageExpiryTime = writer.Loop.GetMonotonicTime() + uploadIntervalCount*writer.Tuning.LedgerInterval
+			}
+			return
+		}
+	}
+}
+
+// getOldestStart returns the lowest timestamp from which to continue. An older base precedes the schedule, or has outlived
+// the files that continued it.
+func (writer *changeWriter) getOldestStart() hlc.Timestamp {
+	return max(hlc.Timestamp(writer.target.ChangeStartTimestamp), writer.Clock.GetPhysicalTime().Add(-writer.getKeep()/4*3))
 }
 
 func (writer *changeWriter) isCurrent() bool { return writer.changeWriter == writer }
@@ -175,17 +201,29 @@ func (writer *changeWriter) runCatchUp(task *task) {
 
 // catchUpSpans makes one pass over the lagging spans. Most of them only seem to lag, after a restart or a move.
 func (writer *changeWriter) catchUpSpans(task *task) error {
-	if err := writer.readProgress(task); err != nil {
-		return err
+	lagging, liveStart := writer.listLaggingWindows()
+	if writer.Loop.GetMonotonicTime() >= writer.coverageExpiryTime || slices.ContainsFunc(lagging, shardWindow.precedesHistory) {
+		if err := writer.readProgress(task); err != nil {
+			return err
+		}
+		lagging, liveStart = writer.listLaggingWindows()
 	}
-	now := writer.Clock.GetReferenceTime()
-	liveStart := writer.getLiveStart(now)
-	_, lagging := writer.listWindows(liveStart, now)
 	lagging = slices.DeleteFunc(lagging, writer.skipLostChanges)
 	for _, window := range lagging {
 		liveStart = min(liveStart, window.After)
 	}
 	return writer.writeWindows(task, &writer.lastCatchUpFile, liveStart, lagging)
+}
+
+func (writer *changeWriter) listLaggingWindows() (lagging []shardWindow, liveStart hlc.Timestamp) {
+	now := writer.Clock.GetReferenceTime()
+	liveStart = writer.getLiveStart(now)
+	_, lagging = writer.listWindows(liveStart, now)
+	return lagging, liveStart
+}
+
+func (window shardWindow) precedesHistory() bool {
+	return window.After < getHistoryStart(window.replica.GetState())
 }
 
 // getHistoryStart returns the lowest timestamp after which a replica can read changes.
@@ -196,10 +234,10 @@ func getHistoryStart(state *shard.State) hlc.Timestamp {
 // skipLostChanges continues a window that precedes the history. After a restore, that is where the history starts. Otherwise
 // the gap gives its span a new base, so only recent changes are needed.
 func (writer *changeWriter) skipLostChanges(window shardWindow) (isLost bool) {
-	threshold := getHistoryStart(window.replica.GetState())
-	if window.After >= threshold {
+	if !window.precedesHistory() {
 		return false
 	}
+	threshold := getHistoryStart(window.replica.GetState())
 	if now, history := writer.Clock.GetReferenceTime(), writer.Purges.Holds.GetRetention().History; threshold < now.Add(-history/2) {
 		threshold = max(writer.getLiveStart(now), now.Add(-history/8))
 	}
@@ -213,8 +251,7 @@ func (writer *changeWriter) readProgress(task *task) error {
 	if err != nil {
 		return err
 	}
-	// An older base precedes the schedule, or has outlived the files that continued it.
-	oldest := max(hlc.Timestamp(writer.target.ChangeStartTimestamp), writer.Clock.GetReferenceTime().Add(-writer.getKeep()/4*3))
+	oldest := writer.getOldestStart()
 	var windows []lsm.ChangeWindow
 	for _, local := range writer.Store.AppendReplicas(nil) {
 		if state := local.GetState(); !local.GetShardID().IsSystem() {

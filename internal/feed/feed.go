@@ -16,7 +16,7 @@ import (
 
 const (
 	// heartbeatInterval is the silence after which a feed without progress sends an empty response.
-	heartbeatInterval = 1500 * time.Millisecond
+	heartbeatInterval = time.Second
 	// startTimeout bounds the search for the start of a feed without one.
 	startTimeout = 5 * time.Second
 )
@@ -88,6 +88,10 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 			"the cluster version is %d, and feeds need %d: finalize the upgrade", clusterVersion, version.ChangeFeeds))
 		return
 	}
+	if failure := feed.service.checkConnectivity(); failure != nil {
+		feed.endWithFailure(failure)
+		return
+	}
 	check := feed.scan // It refuses a start that is in the future.
 	if request.FromTimestamp == 0 {
 		check = &pb.Request{
@@ -124,20 +128,21 @@ func (feed *Feed) startAt(span keyspan.Span, start hlc.Timestamp) {
 	}
 	feed.limits = append(feed.limits, feed.until)
 	feed.addIdleCursors(&feedpb.Cursor{Start: span.Start, End: span.End, Timestamp: uint64(start)})
-	feed.scheduleHeartbeat()
+	feed.scheduleHeartbeat(heartbeatInterval)
 }
 
-func (feed *Feed) scheduleHeartbeat() {
-	loop, lastSendTime := feed.service.options.Loop, feed.sendTime
-	loop.Schedule(heartbeatInterval, func() {
+func (feed *Feed) scheduleHeartbeat(delay time.Duration) {
+	loop := feed.service.options.Loop
+	loop.Schedule(delay, func() {
 		if feed.hasEnded {
 			return
 		}
-		if feed.sendTime == lastSendTime {
-			feed.needsHeartbeat = true
+		remaining := feed.sendTime + heartbeatInterval - loop.GetMonotonicTime()
+		if remaining <= 0 {
+			feed.needsHeartbeat, remaining = true, heartbeatInterval
 			feed.addIdleCursors()
 		}
-		feed.scheduleHeartbeat()
+		feed.scheduleHeartbeat(remaining)
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/feed/feedpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/store"
@@ -43,6 +44,7 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Access      *access.Gate
+	Liveness    *liveness.Monitor
 	Routes      *routing.Cache
 	Random      *rand.Rand
 }
@@ -72,7 +74,28 @@ type Service struct {
 func New(options Options) *Service {
 	service := &Service{options: options, leaderSearches: map[string][]func(){}}
 	pollMethod.Handle(options.Endpoint, newPoller(&service.options).handlePoll)
+	options.Liveness.Subscribe(service.handlePeerEvent)
 	return service
+}
+
+// checkConnectivity fails on the smaller side of a partition. The node's heartbeats would keep its consumers from the other side.
+func (service *Service) checkConnectivity() *pb.Error {
+	stats := service.options.Liveness.GetStats()
+	if downCount := stats.WatchedCount - stats.LiveCount; downCount > stats.LiveCount+1 {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node reaches only %d of its %d peers", stats.LiveCount, stats.WatchedCount)
+	}
+	return nil
+}
+
+func (service *Service) handlePeerEvent(_ identity.NodeID, event liveness.Event) {
+	if event != liveness.EventDown || len(service.feeds) == 0 {
+		return
+	}
+	if failure := service.checkConnectivity(); failure != nil {
+		for _, feed := range slices.Clone(service.feeds) {
+			feed.endWithFailure(failure)
+		}
+	}
 }
 
 // GetStats returns the current counters.

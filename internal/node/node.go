@@ -159,6 +159,7 @@ func Start(config Config) (*Node, error) {
 		ClusterID: config.Identity.ClusterID, MaxBufferedBytes: int(node.makeStoreOptions(config).Budgets.FeedBytes),
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Access: node.Access, Routes: node.Routes, Random: config.Random,
+		Liveness: node.Liveness,
 	})
 	node.HotSpans = hotspan.NewService(hotspan.Options{
 		Loop: config.Loop, Executor: config.Executor, Endpoint: node.Endpoint, Random: config.Random, ListNodes: node.Directory.ListReplicaNodes,

@@ -254,3 +254,24 @@ func TestChangeFilesOfATakeOverContinueItsFirstBase(t *testing.T) {
 		target.requireCoverageFor(3*time.Second, keyspan.Span{})
 	}
 }
+
+// If each node read the recent files of every other one, the requests would grow with the square of the cluster's size.
+func TestChangeFilesResumeAfterAPowerLossWithoutReadingTheLedger(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	source.runFor(3 * time.Second)
+	for _, outage := range []time.Duration{time.Millisecond, 10 * time.Second} {
+		source.putAndWaitForCoverage()
+		source.putKey(1, 1)
+		for _, machine := range source.machines {
+			machine.powerOff(outage)
+		}
+		source.failFiles("checkpoints")
+		source.runFor(outage)
+		source.requireProgress(source.findProblem)
+		source.runFor(maxBackupLag / 2)
+		source.requireCoverageFor(time.Second, keyspan.Span{})
+		source.store.InjectError = nil
+	}
+	require.Len(t, source.readRepository(source.store.Files).periods, 1)
+	source.requireExactFiles()
+}

@@ -173,3 +173,21 @@ func TestFeedFromBeforeARestoreFailsEvenUnderAHold(t *testing.T) {
 	target.waitForFeed(recorded, base)
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, recorded.failure.GetCode())
 }
+
+func TestOnlyTheSmallerSideOfAPartitionEndsItsFeeds(t *testing.T) {
+	runScenario(t, configureFeeds(time.Minute), func(scenario *scenario) {
+		voters := scenario.listVoters()
+		isolated, connected := scenario.recordFeed(voters[0], "", watchAllKeys()), scenario.recordFeed(voters[2], "", watchAllKeys())
+		scenario.isolateMachines(voters[:2]...)
+		scenario.runFor(time.Second)
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, isolated.failure.GetCode())
+		resumed, startTime := watchAllKeys(), scenario.getTime()
+		resumed.FromTimestamp = isolated.resolved
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, scenario.recordFeed(voters[1], "", resumed).failure.GetCode())
+		require.Less(t, scenario.getTime()-startTime, 100*time.Millisecond)
+		scenario.runFor(10 * time.Second)
+		scenario.waitForFeed(connected, uint64(hlc.FromTime(scenario.world.GetWallTime())))
+		require.Nil(t, connected.failure)
+		require.Less(t, connected.maxResolvedLag, 3*time.Second)
+	})
+}

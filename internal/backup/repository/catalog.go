@@ -47,6 +47,7 @@ func (ledger *Ledger) AddChangeFiles(activeSince hlc.Timestamp) (damage, err err
 		return nil, err
 	}
 	extender := newRunExtender(catalog)
+	ledger.addedFileCount += uint64(len(names))
 	for index, name := range names {
 		previous := known[name.Stream]
 		if previous != nil && name.Sequence > previous.LastSequence+1 {

@@ -19,6 +19,10 @@ import (
 // maxUnfiledBytes is the size at which the receipts of recent segments move to a file.
 const maxUnfiledBytes = 4 << 20
 
+// segmentFileCount is the number of change files that make a checkpoint as due as one segment does.
+// A reader opens each that follows the checkpoint, but several at once.
+const segmentFileCount = 8
+
 // ErrConflict matches the error of a call during which another writer has changed the ledger.
 var ErrConflict = errors.New("another writer has changed the ledger")
 
@@ -30,6 +34,8 @@ type Ledger struct {
 	rules shard.SpanRules
 	// checkpointSequence is that of the newest known checkpoint, or zero.
 	checkpointSequence uint64
+	// addedFileCount is the number of change files that are in the catalog, and not in that checkpoint.
+	addedFileCount uint64
 }
 
 // LoadLedger returns a ledger that includes every append that succeeded before the call.
@@ -134,7 +140,7 @@ func (ledger *Ledger) GetMarkedState(purgeID string) pb.PurgeState {
 }
 
 // AppendSegment makes segment the next one, unless another writer has appended since the ledger was loaded. nonce is random.
-// After every checkpointInterval segments it writes a checkpoint. After an error the outcome is unknown; load the ledger again.
+// After at most checkpointInterval segments it writes a checkpoint. After an error the outcome is unknown; load the ledger again.
 func (ledger *Ledger) AppendSegment(segment *backuppb.Segment, nonce, checkpointInterval uint64) error {
 	store, sequence := ledger.store, ledger.State.Sequence+1
 	if sequence == 1 { // A ledger that has segments but no head is damaged.
@@ -146,7 +152,8 @@ func (ledger *Ledger) AppendSegment(segment *backuppb.Segment, nonce, checkpoint
 		added.Sequence = sequence
 	}
 	unfiled := &backuppb.ReceiptList{Receipts: slices.Concat(ledger.State.Receipts, segment.Receipts)}
-	isCheckpointDue := sequence >= ledger.checkpointSequence+checkpointInterval || unfiled.SizeVT() >= maxUnfiledBytes
+	isCheckpointDue := sequence+ledger.addedFileCount/segmentFileCount >= ledger.checkpointSequence+checkpointInterval ||
+		unfiled.SizeVT() >= maxUnfiledBytes
 	if isCheckpointDue && len(unfiled.Receipts) > 0 {
 		name := fmt.Sprintf("%s/%s-%016x", receiptDirectory, formatSequence(sequence), nonce)
 		segment.ReceiptFile = &backuppb.ReceiptFile{Name: name}
@@ -180,7 +187,7 @@ func (ledger *Ledger) writeCheckpoint() error {
 	state := ledger.State
 	state.Rules = ledger.ListRules(keyspan.Span{})
 	err := ledger.writeMessage(path.Join(checkpointDirectory, formatSequence(state.Sequence)), state, ledger.store.ReplaceFile)
-	state.Rules, ledger.checkpointSequence = nil, state.Sequence
+	state.Rules, ledger.checkpointSequence, ledger.addedFileCount = nil, state.Sequence, 0
 	if err != nil {
 		return err
 	}
