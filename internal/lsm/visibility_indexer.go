@@ -64,7 +64,7 @@ type visibilityIndexer struct {
 	credit    int
 
 	// Passes have seen the tombstones through examinedThrough. unindexedCount of them were outside all regions, since the last search.
-	// indexedThrough was examinedThrough at the end of the last pass.
+	// indexedThrough was examinedThrough at the end of the last pass that finished, or did as much as IndexBacklog would.
 	examinedThrough, indexedThrough hlc.Timestamp
 	unindexedCount                  int
 
@@ -250,6 +250,8 @@ func (indexer *visibilityIndexer) beginPass(maxWork int) *indexingPass {
 	view.acquireVersion()
 	pass := newIndexingPass(view, min(max(indexer.credit, view.engine.options.PageWorkLimit), maxWork))
 	pass.examinedThrough, pass.unindexedCount, pass.spans = indexer.examinedThrough, indexer.unindexedCount, indexer.requestedSpans
+	pass.backlogCount = indexer.getBacklogLocked(view)
+	indexer.indexedThrough = min(indexer.indexedThrough, indexer.examinedThrough)
 	indexer.passLimit, indexer.examinedThrough, indexer.requestedSpans = pass.builder.ValidThrough, pass.builder.ValidThrough, nil
 	// A version either precedes this store of watchedThrough, and is in the view, or its writer observes the store.
 	indexer.accountRegionsLocked(view.regions)
@@ -262,7 +264,10 @@ func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) 
 		added, _ := result.regions.LimitValidity(result.span, indexer.passLimit)
 		regions = regions.ReplaceRegions(result.span, added)
 	}
-	indexer.indexedThrough, indexer.passLimit, indexer.unindexedCount = indexer.examinedThrough, 0, pass.unindexedCount
+	if !pass.isAtWorkLimit() || pass.workLimit >= eagerWorkPerTombstone*pass.backlogCount {
+		indexer.indexedThrough = indexer.examinedThrough
+	}
+	indexer.passLimit, indexer.unindexedCount = 0, pass.unindexedCount
 	indexer.credit -= pass.getWork() + (recurringWorkFactor-1)*(pass.updateWork+pass.selectionWork)
 	indexer.setRegionsLocked(next, regions)
 }

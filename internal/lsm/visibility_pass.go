@@ -18,6 +18,8 @@ type indexingPass struct {
 	workLimit, readingWork, selectionWork int
 	// updateWork is the part of getBuildingWork that existing regions took.
 	updateWork int
+	// backlogCount is the result of getBacklogLocked before the pass.
+	backlogCount int
 
 	// These start as the indexer's examinedThrough, unindexedCount and requestedSpans.
 	examinedThrough hlc.Timestamp
