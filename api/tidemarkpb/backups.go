@@ -7,11 +7,12 @@ import (
 	"time"
 )
 
-// DescribeProgress returns a phrase such as "copying rows (40%)".
+// DescribeProgress returns a phrase such as "copying ledger".
 func (restore *Restore) DescribeProgress() string {
 	text := strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(restore.GetState().String(), "RESTORE_STATE_")), "_", " ")
 	if restore.GetState() == RestoreState_RESTORE_STATE_COPYING_ROWS {
-		text += fmt.Sprintf(" (%d%%)", min(100*restore.RestoredRowBytes/max(restore.BaseRowBytes, 1), 99))
+		// The size of the change files' rows is unknown, so there is no percentage.
+		text += fmt.Sprintf(" (%d MiB, from %d MiB of bases and their changes)", restore.RestoredRowBytes>>20, restore.BaseRowBytes>>20)
 	}
 	if restore.GetHasFailed() {
 		text = "stopped"

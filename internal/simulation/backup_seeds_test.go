@@ -186,8 +186,7 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 	scenario.runFor(drawElement(scenario.random, 0, 5*time.Second)) // The GC thresholds and the watermarks pass the holds.
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration/4
 	scenario.scheduleMerges() // One may be in progress when the shards close.
-	scenario.runFor(scenario.loadDuration / 4)
-	scenario.endFaults()
+	scenario.runFor(scenario.loadDuration / 8)
 	require.Nil(t, scenario.tryRestore(request))
 	scenario.faultsEnd, scenario.readBurstInterval = scenario.getTime()+scenario.loadDuration, forever
 	scenario.runFaultsAndHeal()
