@@ -59,7 +59,9 @@ func tryCall[Result any](scenario *scenario, start func(*node.Node, func(Result,
 				done(failure)
 			})
 		}
-		scenario.world.Schedule(progressTimeout/4, func() { finish(result, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the call timed out")) })
+		if scenario.isFaultPhase() { // A faulty node may never answer.
+			scenario.world.Schedule(progressTimeout/4, func() { finish(result, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the call timed out")) })
+		}
 		scenario.callAnyNode(func(gateway *node.Node) { start(gateway, finish) }, func(failure *pb.Error) { finish(result, failure) })
 	})
 	require.NoError(scenario.t, scenario.failure)
