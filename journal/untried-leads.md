@@ -11,7 +11,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A purge's size limit tests a prepared timestamp key with its placeholder, so it can count too little. | `purge/limit` |
 | A directory leader that loses only its RPC channel keeps leading, and no purge's state can be read. | `directory/` |
 | A shard ran about 25 erasure compactions without input tables. Seen in three runs. | `store/scheduler` |
-| On [120 machines](fleet-of-0.8.0.md), change files of some spans resumed 70 s after a power loss, `backup list` took 46 s then, and a feed stalled throughout a zone's outage. Each seen once. | `backup/`, `feed/` |
 | A restore reads every change file since the base for each span, so days of changes may take far longer than an hour. | `backup/` |
 | A repository without its newest change file passes `backup verify`, and restores an earlier time. Seen. | `backup/` |
 | A `recover` that loses the command that opened a restored shard leaves that shard closed. | `backup/` |
@@ -65,7 +64,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Gap | Where |
 |---|---|
-| Faults during the call that starts a restore: `tryCall` has no timeout. No golden repository exists. | `simulation/backup_seeds_test.go` |
+| The [fixes for feeds and change files after outages](backup-outages.md) have not run on 120 machines. | `backup/`, `feed/` |
 | A recovery on full disks, with set-aside log segments, or in a cluster whose shards have different numbers of voters | `store/offline/` |
 | Manifests that return to a shard with a large log; its test needed the recovery of a single shard. | `store/` |
 | The time in which the real Go client drains its backlog after an outage, except in the full-size scenario. The simulated client has no send window. | `chaos/outage.go` |
