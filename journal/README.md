@@ -37,6 +37,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Timestamp keys, several preconditions and counters](extended-writes.md)
 - [Backups that honour purges](backups.md)
 - [Change files](change-files.md)
+- [Feeds and backups after outages](backup-outages.md)
 - [The change feed](watch.md)
 - [Fences against delayed changes](fences.md)
 - [Required fences and claims](required-fences-and-claims.md)
