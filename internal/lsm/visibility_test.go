@@ -195,3 +195,24 @@ func TestFrequentSmallDeletesAmongMoreRowsCostLittle(t *testing.T) {
 	}
 	require.Less(t, shard.engine.GetStats().VisibilityBytes, int64(20*tombstoneCount))
 }
+
+func TestUnfinishedBackgroundPassKeepsBacklog(t *testing.T) {
+	const rowsPerTombstone = 32
+	var tasks []func()
+	shard := newFixtureWithOptions(t, Options{SubmitTask: func(task func()) { tasks = append(tasks, task) }})
+	shard.putKeys(1, "a", "z")
+	var batch []tombstone.Tombstone
+	for row := range skippedRowCount * rowsPerTombstone {
+		key := string(makeSkippedKey(row))
+		if shard.putKeys(1, key); row%rowsPerTombstone == 0 {
+			batch = append(batch, makeTombstone(key, string(makeSkippedKey(row+rowsPerTombstone)), 1, 2))
+		}
+	}
+	shard.AddTombstones(batch)
+	require.Len(t, tasks, 1)
+	tasks[0]()
+	require.True(t, shard.HasIndexingBacklog())
+	shard.IndexBacklog()
+	require.False(t, shard.HasIndexingBacklog())
+	require.Equal(t, 1, shard.countPages(true))
+}
