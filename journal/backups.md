@@ -52,6 +52,9 @@ with a load average of 15. An earlier run, with 473 MB and a load average of 79,
 | Base, without a rate limit | 0.7 s | 311 | 202 |
 | Restore | 4.4 s | 47 | 39 |
 
+Three runs of 0.9.0 had 290 MB and only four cores for all nodes, at a load average of 40. Bases reached 95, 49 and 74 MB/s per node (152 to 177 MB per CPU second),
+and restores 15, 16 and 14 (34). At those costs the targets, 200 and 25, need about 1.3 and 0.7 cores per node.
+
 ## Tried in the first version
 
 | Change | Result |
