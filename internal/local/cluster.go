@@ -2,6 +2,7 @@
 package local
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -221,13 +222,18 @@ func (cluster *Cluster) initializeState() error {
 	return os.WriteFile(cluster.getPath(splitFileName), []byte(lines.String()), 0o600)
 }
 
+// writeState leaves an unchanged file as it is, so that a cluster can start on a full disk.
 func (cluster *Cluster) writeState() error {
 	cluster.state.Nodes = cluster.Nodes
 	content, err := json.MarshalIndent(cluster.state, "", "  ")
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(cluster.getPath(stateFileName), content, 0o600)
+	path := cluster.getPath(stateFileName)
+	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, content) {
+		return nil
+	}
+	return renameio.WriteFile(path, content, 0o600)
 }
 
 func (cluster *Cluster) appendNode(node *Node) {

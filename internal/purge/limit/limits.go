@@ -282,14 +282,20 @@ func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 // sumPreparedPuts returns the size of the puts in spans, which are sorted and disjoint, that were prepared at or below through.
 func sumPreparedPuts(machine *shard.Machine, spans []*pb.Span, through hlc.Timestamp) (byteCount uint64) {
 	for _, prepared := range machine.GetState().Prepared {
-		if hlc.Timestamp(prepared.Timestamp) > through {
-			continue
+		if hlc.Timestamp(prepared.Timestamp) <= through {
+			byteCount += sumPuts(prepared.Part, spans)
 		}
-		for _, mutation := range prepared.Part.Mutations {
-			index := sort.Search(len(spans), func(index int) bool { return spans[index].GetKeySpan().EndsAfter(mutation.Key) })
-			if !mutation.Delete && index < len(spans) && spans[index].GetKeySpan().ContainsKey(mutation.Key) {
-				byteCount += uint64(len(mutation.Key) + len(mutation.Value))
-			}
+	}
+	return byteCount
+}
+
+// sumPuts returns the size of the puts of part that may write a key of spans, which are sorted and disjoint.
+func sumPuts(part *pb.WriteRequest, spans []*pb.Span) (byteCount uint64) {
+	for _, mutation := range part.Mutations {
+		keys := shardpb.GetMutationSpan(part, mutation)
+		index := sort.Search(len(spans), func(index int) bool { return spans[index].GetKeySpan().EndsAfter(keys.Start) })
+		if !mutation.Delete && index < len(spans) && spans[index].GetKeySpan().Overlaps(keys) {
+			byteCount += uint64(len(mutation.Key) + len(mutation.Value))
 		}
 	}
 	return byteCount
