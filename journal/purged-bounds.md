@@ -22,16 +22,31 @@ These were reasoned, not measured.
 
 1. A replica whose start key is marked keeps its node's part of each erasure round below the purge, for its span and the previous shard's.
 2. The merge turns the mark into a `RemovedBound`: the purge's timestamp and that of the merge, without a key. Children inherit it.
-3. Each replica of the merged shard erases early, until its checkpoint has no tombstone from before the merge. It then rewrites its manifest.
-4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the history, every node truncates its log and erases its
+3. Each replica of the merged shard erases early, through its GC threshold. It then stores the later tombstones with their fragments joined, and rewrites its manifest.
+4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the [system history](#the-second-history), every node truncates its log and erases its
    replica of the directory through that target, and rewrites its manifest and cache file. When all have, the replicas lift their limit.
 
 The progress of steps 3 and 4 is in memory, so a restart repeats the last rewrite.
 
 ## Costs
 
-Such a purge takes two histories, two steps of the GC threshold and about 15 s: 9 hours with the defaults. It is late if the history exceeds about 40% of the deadline.
-It also waits for every node, even one without a replica of its span.
+Such a purge takes one history, the system history, one or two steps of the GC threshold and about 10 s: 9 hours with the defaults.
+Its merges must fit in the deadline, like its compactions. It also waits for every node, even one without a replica of its span.
+
+## The second history
+
+In 0.8.0 it always took two histories, so it was late if the history exceeded about 40% of the deadline. Two things kept the key for one more history after the merge:
+
+| Holder | Change |
+|---|---|
+| The directory's replaced rows, and therefore the logs | The system shards log a system history: a quarter of the time between history and deadline, less 8 s, from 0.5 s to the history. Their leaders still keep the whole history, except that the directory passes a removed bound after the shorter one. |
+| Any tombstone from shortly before the merge, which may be clipped at the bound | The merged shard has both fragments, so a checkpoint joins them. |
+
+The log also released an early target one segment at a time, and now treats it as urgent. Refusing such configurations was rejected, because running clusters have them.
+A short history for the directory at all times was rejected, because its paged reads and retries rely on it.
+
+With `--history 6s`, `--erasure-deadline 22s` and three bounds in the span, three purges on five local nodes took 16.8 to 17.8 s. With 0.8.0 they took 20.8 to 23.3 s.
+Spans with many more bounds were not measured.
 
 ## What testing found
 

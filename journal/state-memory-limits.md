@@ -12,7 +12,7 @@ above 600 MiB under `--memory 128MiB`. Seals and results had no budget.
 | Page the tombstone index from disk | It would refuse nothing, but every read searches that index, and the manifest holds a second copy. Not built. |
 | Refuse every purge above the budget | One job would stop all deletion on its shards for hours. Not built. |
 | Reserves by user and size above the budget, and a final limit | Chosen. Purges of a few short spans have the largest reserve, and stop last. The final limit is needed because each user and each new leader has its own reserves. |
-| Refuse writes while results exceed a budget | It would stop plain puts. Not built: results are evicted after 30 s instead, the default timeout of a call. A later retry is refused as expired, and never applied twice. |
+| Refuse writes while results exceed a budget | It would stop plain puts. Not built: [the oldest results are evicted](#eviction-of-results) instead, but none within 30 s, the default timeout of a call. A later retry is refused as expired, and never applied twice. |
 
 A tombstone can leave once the GC threshold has passed it and its tables are rewritten, but that rewrite waited for the erasure deadline. From half of the budget,
 a shard with many tombstones rewrites once in each history. With the defaults they then stay for 4 to 8 hours instead of up to 24.
@@ -20,6 +20,20 @@ a shard with many tombstones rewrites once in each history. With the defaults th
 Seals never expire, so they have a budget of their own. In a shared one they would block purges for ever.
 
 At 50 purges a second, a node has about 110,000 tombstones of 35 MB, by calculation. Its budget is over 3 GiB, so no purge is charged or delayed.
+
+## Eviction of results
+
+At first a shard above its limit evicted every result older than 30 s. The audit then failed: writes that were retried after an outage got `REQUEST_EXPIRED`, where 0.5.0 kept results for 10 minutes.
+`--memory 128MiB` leaves the store 72 MiB, so the budget was 9 MiB. An instrumented run of 93,000 writes reached 10 MiB on one node. Over a tenth of the audit's writes have a client ID of their own,
+each split copies all records, and each of 25 shards stayed below the 4,096 clients at which records were sealed.
+
+| Change | Effect |
+|---|---|
+| Each expiry seals 256 or more active clients | A record takes about 82 bytes instead of 216. |
+| Results use up to seven eighths of the tombstone budget, less the tombstones | 16 MiB instead of 9 in the audit |
+| A shard shortens the period of its results by the ratio of its excess | A small excess costs only the oldest results. |
+
+The audit passed its next run, of 57,000 writes on busier cores. The changes were not measured separately.
 
 ## Measurement
 

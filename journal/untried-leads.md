@@ -8,7 +8,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Lead | Where |
 |---|---|
 | An audit at `df8c563` failed its `recovery` promise: a write from the time of an isolation was refused because its shard had evicted results. Seen in one run of two. | `shard/`, `/audit/` |
-| A purge's size limit tests a prepared timestamp key with its placeholder, so it can count too little. | `purge/limit` |
 | A directory leader that loses only its RPC channel keeps leading, and no purge's state can be read. | `directory/` |
 | A shard ran about 25 erasure compactions without input tables. Seen in three runs. | `store/scheduler` |
 | A restore reads every change file since the base for each span, so days of changes may take far longer than an hour. | `backup/` |
@@ -16,7 +15,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A `recover` that loses the command that opened a restored shard leaves that shard closed. | `backup/` |
 | Two failures just as a follower discards its outdated tables can leave it without a snapshot. | `store/outdated_tables.go` |
 | Blocked forwarded reads can fill a shard's read window, and delay its other reads. | `coordinator/` |
-| `local start` fails on a full disk, because it rewrites `cluster.json`. Seen. | `local/` |
 | After a pause under 1,000 clients, the p99 stayed 87 times the normal one in one run of three, on a contended host. | `routing/prober.go` |
 | `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fails on one of twelve other seeds, so leaderships can still flap on equally slow disks. | `liveness/` |
 | A node that was stopped half of the time kept leading, in one run on a busy machine. | `liveness/` |
