@@ -128,6 +128,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Which request path reaches the speed targets](request-path.md)
 - [The profile after the rebuild of the request path](request-path-profile.md)
 - [Staged requests, and what bounds a call's CPU time](staged-requests.md)
+- [Answering peers early in a cycle](early-sends.md)
 - [Budgets that add up on small nodes](small-node-memory.md)
 
 ## Clients
@@ -164,6 +165,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Tests that pass on a busy machine](reliable-tests.md)
 - [Test results of release 0.1.0](results-of-0.1.0.md)
 - [Test results before release 0.2.0](results-of-0.2.0.md)
+- [Results of release 0.9.0](results-of-0.9.0.md)
 - [Performance runs before release 0.2.0, and of 853ecdd](past-performance-runs.md)
 - [Review of replication and the cutoff fence](replication-review.md)
 - [Contradictions in the manual](contradictions.md)
