@@ -35,13 +35,14 @@ export class Holds {
     return (await this.connection.readMessage(methods.listHolds, {})).holds.map(decodeHold);
   }
 
-  /** Ends a hold and returns it. It returns undefined if no hold has the name, as when the response to its own release was lost. */
-  async release(name: string): Promise<Hold | undefined> {
+  /** Ends a hold, so that the rows that it kept are erased. It returns false if no hold has the name. */
+  async release(name: string): Promise<boolean> {
     try {
-      return decodeHold(await this.writer.applyFencedChange(methods.releaseHold, { name: checkText("name", name) }, []));
+      await this.writer.applyFencedChange(methods.releaseHold, { name: checkText("name", name) }, []);
+      return true;
     } catch (error) {
       if (hasErrorCode(error, "NOT_FOUND")) {
-        return undefined;
+        return false;
       }
       throw error;
     }

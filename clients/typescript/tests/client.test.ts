@@ -208,6 +208,11 @@ test("a seal across shards is listed whole", async () => {
   await db.put(key, value);
 });
 
+test("a hold has its span, and is released once", async () => {
+  assert.deepEqual((await db.holds.create("case", span)).span, span);
+  assert.deepEqual([await db.holds.release("case"), await db.holds.release("case")], [true, false]);
+});
+
 test("retention policies are set, listed and removed", async () => {
   const [tenant, channel] = [Span.fromTuple(["retained"]), Span.fromTuple(["retained", 1])];
   const policies = [await db.retention.set(tenant, 3600), await db.retention.set(channel, Infinity)];
