@@ -39,12 +39,12 @@ func TestCalls(t *testing.T) {
 func testReads(t *testing.T, db driver) {
 	timestamp := db.requireSuccess(t, newWrite(newPut("read/a", "1"), newPut("read/b", ""))).Timestamp
 	first, second := &row{"read/a", "1", timestamp}, &row{"read/b", "", timestamp}
-	multiGet := request{Method: "multi_get", Keys: []string{"read/b", "read/c", "read/a", "read/b"}}
+	multiGet := request{Call: "multi_get", Keys: []string{"read/b", "read/c", "read/a", "read/b"}}
 	require.Equal(t, []*row{second, nil, first, second}, db.requireSuccess(t, multiGet).Rows)
 	db.requireSuccess(t, newWrite(operation{Type: "delete", Key: "read/a"}))
-	require.Equal(t, []*row{nil}, db.requireSuccess(t, request{Method: "get", Key: "read/a"}).Rows)
-	require.Equal(t, []*row{second}, db.requireSuccess(t, request{Method: "get", Key: "read/b"}).Rows)
-	require.Equal(t, []*row{first}, db.requireSuccess(t, request{Method: "get", Key: "read/a", Timestamp: timestamp}).Rows)
+	require.Equal(t, []*row{nil}, db.requireSuccess(t, request{Call: "get", Key: "read/a"}).Rows)
+	require.Equal(t, []*row{second}, db.requireSuccess(t, request{Call: "get", Key: "read/b"}).Rows)
+	require.Equal(t, []*row{first}, db.requireSuccess(t, request{Call: "get", Key: "read/a", Timestamp: timestamp}).Rows)
 }
 
 func testScans(t *testing.T, db driver) {
@@ -58,7 +58,7 @@ func testScans(t *testing.T, db driver) {
 	require.Equal(t, keys, db.listKeys(t, request{Key: "scan/", Timestamp: timestamp}))
 	keys = slices.Delete(keys, 1000, 2000)
 	require.Equal(t, keys, db.listKeys(t, request{Key: "scan/"}))
-	require.EqualValues(t, len(keys), db.requireSuccess(t, request{Method: "count_rows", Key: "scan/"}).Count)
+	require.EqualValues(t, len(keys), db.requireSuccess(t, request{Call: "count_rows", Key: "scan/"}).Count)
 	slices.Reverse(keys)
 	require.Equal(t, keys[:1001], db.listKeys(t, request{Key: "scan/", Reverse: true, Limit: 1001}))
 }
@@ -76,7 +76,7 @@ func testPreconditions(t *testing.T, db driver) {
 }
 
 func testCounters(t *testing.T, db driver) {
-	getCounter := request{Method: "get_counter", Key: "counter"}
+	getCounter := request{Call: "get_counter", Key: "counter"}
 	require.Zero(t, db.requireSuccess(t, getCounter))
 	timestamp := db.requireSuccess(t, newWrite(newAdd("counter", math.MaxInt64))).Timestamp
 	db.requireError(t, "PRECONDITION_FAILED", newWrite(newAdd("counter", 1)))
@@ -98,7 +98,7 @@ func testNamedPurge(t *testing.T, db driver) {
 	purge := newWrite(newRangeDelete("named/"), operation{Type: "set_purge_name", Value: "offboard"})
 	db.requireSuccess(t, newWrite(newPut("named/earlier", "")))
 	expected := db.requireSuccess(t, purge)
-	require.Equal(t, expected, db.requireSuccess(t, request{Method: "get_receipt", Name: "offboard"}))
+	require.Equal(t, expected, db.requireSuccess(t, request{Call: "get_receipt", Name: "offboard"}))
 	db.requireSuccess(t, newWrite(newPut("named/later", "")))
 	expected.AlreadyRun = true
 	require.Equal(t, expected, db.requireSuccess(t, purge))
@@ -113,10 +113,10 @@ func testSeal(t *testing.T, db driver) {
 }
 
 func testFeed(t *testing.T, db driver) {
-	require.Empty(t, db.requireSuccess(t, request{Method: "read_feed", Key: "feed/"}).Events)
+	require.Empty(t, db.requireSuccess(t, request{Call: "read_feed", Key: "feed/"}).Events)
 	for _, change := range []operation{newPut("feed/a", "1"), {Type: "delete", Key: "feed/a"}, newRangeDelete("feed/")} {
 		written := db.requireSuccess(t, newWrite(change))
-		events := db.requireSuccess(t, request{Method: "read_feed", Key: "feed/", Timestamp: written.Timestamp}).Events
+		events := db.requireSuccess(t, request{Call: "read_feed", Key: "feed/", Timestamp: written.Timestamp}).Events
 		require.Equal(t, []event{{change.Type, row{change.Key, change.Value + written.PurgeID, written.Timestamp}}}, slices.Compact(events))
 	}
 }
@@ -131,6 +131,6 @@ func testInvalidArguments(t *testing.T, db driver) {
 		require.Equal(t, "INVALID_ARGUMENT", result.Error, "%+v: %s", invalid, result.Message)
 	}
 	db.requireError(t, "INVALID_ARGUMENT", newWrite())
-	db.requireError(t, "INVALID_ARGUMENT", request{Method: "scan"})
+	db.requireError(t, "INVALID_ARGUMENT", request{Call: "scan"})
 	require.Equal(t, []string{"invalid/a"}, db.listKeys(t, request{Key: "invalid/"}))
 }

@@ -23,8 +23,8 @@ var driverCommand = flag.String("driver", "", "the command of the driver to test
 func TestMain(m *testing.M) { localtest.RunMain(m, cli.Run) }
 
 type request struct {
-	// Method is "connect" in the first request. goDriver.callMethod defines the others.
-	Method          string      `json:"method"`
+	// Call is "connect" in the first request. goDriver.callMethod defines the others.
+	Call            string      `json:"method"`
 	Endpoints       []string    `json:"endpoints,omitempty"`
 	TimeoutMs       int         `json:"timeout_ms,omitempty"`
 	CutoffTimeoutMs int         `json:"cutoff_timeout_ms,omitempty"`
@@ -108,7 +108,7 @@ func startDriver(t *testing.T) driver {
 // connectDriver sets timeouts that a busy machine does not reach.
 func connectDriver(t *testing.T, endpoints ...string) driver {
 	db := startDriver(t)
-	db.requireSuccess(t, request{Method: "connect", Endpoints: endpoints, TimeoutMs: 180_000, CutoffTimeoutMs: 30_000})
+	db.requireSuccess(t, request{Call: "connect", Endpoints: endpoints, TimeoutMs: 180_000, CutoffTimeoutMs: 30_000})
 	return db
 }
 
@@ -120,7 +120,7 @@ func (db driver) requireSuccess(t *testing.T, request request) response {
 func (db driver) requireError(t *testing.T, expectedCode string, request request) response {
 	t.Helper()
 	result := db(request)
-	require.Equal(t, expectedCode, result.Error, "%s: %s", request.Method, result.Message)
+	require.Equal(t, expectedCode, result.Error, "%s: %s", request.Call, result.Message)
 	return result
 }
 
@@ -132,7 +132,7 @@ func (db driver) startCall(request request) <-chan response {
 
 func (db driver) listKeys(t *testing.T, scan request) (keys []string) {
 	t.Helper()
-	scan.Method = "scan"
+	scan.Call = "scan"
 	for _, row := range db.requireSuccess(t, scan).Rows {
 		keys = append(keys, row.Key)
 	}
@@ -140,7 +140,7 @@ func (db driver) listKeys(t *testing.T, scan request) (keys []string) {
 }
 
 func newWrite(operations ...operation) request {
-	return request{Method: "write", Operations: operations}
+	return request{Call: "write", Operations: operations}
 }
 func newPut(key, value string) operation { return operation{Type: "put", Key: key, Value: value} }
 func newAdd(key string, delta int64) operation {

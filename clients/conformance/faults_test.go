@@ -46,7 +46,7 @@ func TestLostResponses(t *testing.T) {
 			observer.requireSuccess(t, newWrite(newRangeDelete("put/")))
 		})
 		require.Empty(t, observer.listKeys(t, request{Key: "put/"}))
-		require.Equal(t, response{Count: 1, Timestamp: result.Timestamp}, observer.requireSuccess(t, request{Method: "get_counter", Key: "counter"}))
+		require.Equal(t, response{Count: 1, Timestamp: result.Timestamp}, observer.requireSuccess(t, request{Call: "get_counter", Key: "counter"}))
 	})
 	t.Run("a retried purge keeps later rows", func(t *testing.T) {
 		observer.requireSuccess(t, newWrite(newPut("purge/earlier", "")))
@@ -58,21 +58,21 @@ func TestLostResponses(t *testing.T) {
 	})
 	t.Run("retried changes of a hold succeed", func(t *testing.T) {
 		hasHold := func() bool {
-			return slices.Contains(observer.requireSuccess(t, request{Method: "list_holds"}).Names, lossMarker)
+			return slices.Contains(observer.requireSuccess(t, request{Call: "list_holds"}).Names, lossMarker)
 		}
-		loseResponses(t, request{Method: "create_hold", Key: "held/", Name: lossMarker}, func() { waitUntil(t, hasHold) })
-		loseResponses(t, request{Method: "release_hold", Name: lossMarker}, func() { waitUntil(t, func() bool { return !hasHold() }) })
+		loseResponses(t, request{Call: "create_hold", Key: "held/", Name: lossMarker}, func() { waitUntil(t, hasHold) })
+		loseResponses(t, request{Call: "release_hold", Name: lossMarker}, func() { waitUntil(t, func() bool { return !hasHold() }) })
 		require.False(t, hasHold())
 	})
 	t.Run("only a write has an unknown outcome at the timeout", func(t *testing.T) {
 		observer.requireSuccess(t, newWrite(newPut("unknown/a", "")))
 		cutoff := observer.requireSuccess(t, newWrite(newPut("unknown/b", ""))).Timestamp
 		db := startDriver(t)
-		db.requireSuccess(t, request{Method: "connect", Endpoints: []string{startProxy(t, address).address}, TimeoutMs: 10_000, CutoffTimeoutMs: 250})
+		db.requireSuccess(t, request{Call: "connect", Endpoints: []string{startProxy(t, address).address}, TimeoutMs: 10_000, CutoffTimeoutMs: 250})
 		purge := newWrite(newRangeDelete("unknown/a"), operation{Type: "set_cutoff", Number: int64(cutoff)}, newPut("marker", lossMarker))
 		require.Equal(t, cutoff, db.requireError(t, "OUTCOME_UNKNOWN", purge).Cutoff)
 		db.requireError(t, "CUTOFF_TIMEOUT", newWrite(newRangeDelete("unknown/")))
-		db.requireError(t, "UNAVAILABLE", request{Method: "get", Key: "marker"})
+		db.requireError(t, "UNAVAILABLE", request{Call: "get", Key: "marker"})
 		require.Contains(t, observer.listKeys(t, request{Key: "unknown/"}), "unknown/b")
 	})
 }
@@ -94,7 +94,7 @@ func TestPausedNodes(t *testing.T) {
 // Every write must apply once, and reach an open feed.
 func testNodeFaults(t *testing.T, cluster *local.Cluster, startFault, endFault func(*local.Node) error) {
 	writer, watcher := connectDriver(t, cluster.GetEndpoints()...), connectDriver(t, cluster.GetEndpoints()...)
-	watcher.requireSuccess(t, request{Method: "read_feed", Key: "log/"})
+	watcher.requireSuccess(t, request{Call: "read_feed", Key: "log/"})
 	var expectedRows []*row
 	for _, node := range cluster.Nodes {
 		expectedEvents, actualEvents := map[event]bool{}, map[event]bool{}
@@ -109,12 +109,12 @@ func testNodeFaults(t *testing.T, cluster *local.Cluster, startFault, endFault f
 			last = row{appendTimestamp("log/", result.Timestamp), "message", result.Timestamp}
 			expectedRows, expectedEvents[event{"put", last}] = append(expectedRows, new(last)), true
 		}
-		for _, actual := range watcher.requireSuccess(t, request{Method: "read_feed", Key: "log/", Timestamp: last.Timestamp}).Events {
+		for _, actual := range watcher.requireSuccess(t, request{Call: "read_feed", Key: "log/", Timestamp: last.Timestamp}).Events {
 			actualEvents[actual] = true
 		}
 		require.Equal(t, expectedEvents, actualEvents)
-		require.Equal(t, expectedRows, writer.requireSuccess(t, request{Method: "scan", Key: "log/"}).Rows)
-		require.EqualValues(t, len(expectedRows), writer.requireSuccess(t, request{Method: "get_counter", Key: "counter"}).Count)
+		require.Equal(t, expectedRows, writer.requireSuccess(t, request{Call: "scan", Key: "log/"}).Rows)
+		require.EqualValues(t, len(expectedRows), writer.requireSuccess(t, request{Call: "get_counter", Key: "counter"}).Count)
 		require.NoError(t, endFault(node))
 		require.NoError(t, cluster.WaitUntilReady(t.Context(), cluster.Nodes...))
 	}
@@ -125,7 +125,7 @@ func TestSuccessor(t *testing.T) {
 	cluster := startCluster(t, 3)
 	db := connectDriver(t, cluster.GetEndpoints()...)
 	db.requireSuccess(t, newWrite(newPut("row/earlier", "")))
-	db.requireSuccess(t, request{Method: "read_feed", Key: "row/"})
+	db.requireSuccess(t, request{Call: "read_feed", Key: "row/"})
 
 	// All nodes lose power, and two return.
 	require.NoError(t, cluster.Kill())
@@ -146,7 +146,7 @@ func TestSuccessor(t *testing.T) {
 	require.Zero(t, exitCode, output)
 
 	timestamp := connectDriver(t, cluster.Nodes[0].Address).requireSuccess(t, newWrite(newPut("row/later/a", ""))).Timestamp
-	db.requireError(t, "CLUSTER_REPLACED", request{Method: "read_feed", Key: "row/", Timestamp: timestamp})
+	db.requireError(t, "CLUSTER_REPLACED", request{Call: "read_feed", Key: "row/", Timestamp: timestamp})
 	db.requireSuccess(t, newWrite(newPut("row/later/b", "")))
 	require.Equal(t, []string{"row/later/a", "row/later/b"}, db.listKeys(t, request{Key: "row/later/"}))
 }

@@ -52,7 +52,7 @@ func (driver *goDriver) handleRequest(request request) response {
 func (driver *goDriver) callMethod(ctx context.Context, request request) (result response, err error) {
 	db, key, timestamp := driver.db, []byte(request.Key), client.Timestamp(request.Timestamp)
 	span, readOptions := client.NewPrefixSpan(key), client.ReadOptions{Timestamp: timestamp}
-	switch request.Method {
+	switch request.Call {
 	case "connect":
 		return result, driver.connectClient(ctx, request)
 	case "write":
@@ -100,7 +100,7 @@ func (driver *goDriver) callMethod(ctx context.Context, request request) (result
 	case "read_feed":
 		return driver.readFeed(ctx, span, timestamp)
 	}
-	return result, fmt.Errorf("unknown method %q", request.Method)
+	return result, fmt.Errorf("unknown method %q", request.Call)
 }
 
 func (driver *goDriver) connectClient(ctx context.Context, request request) (err error) {
