@@ -128,6 +128,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Which request path reaches the speed targets](request-path.md)
 - [The profile after the rebuild of the request path](request-path-profile.md)
 - [Staged requests, and what bounds a call's CPU time](staged-requests.md)
+- [The slow-request log](slow-request-log.md)
 - [Answering peers early in a cycle](early-sends.md)
 - [Budgets that add up on small nodes](small-node-memory.md)
 
