@@ -51,6 +51,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Remainder | Where |
 |---|---|
+| At `9c1759f`, seed 70038088 was the one failure of 40,000. With one node paused and one degraded during its splits, the directory's four running replicas ended unverified, and served no write for 10 s. The cause is unknown. | `replica/rejoin/` |
+| An outage of the directory stops the whole ledger. `backup verify` cannot detect the loss of a change file that no ledger segment has counted. | `backup/` |
 | A follower that is slower than the load [receives snapshots for ever](bugs/snapshot-needs-disk-space.md). | `store/snapshot/sender.go` |
 | Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bugs/kept-log-delays-erasure.md). | `store/scheduler` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bugs/recover-named-purge-not-repeated.md) although it completed. | `purge/` |
