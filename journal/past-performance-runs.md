@@ -181,3 +181,20 @@ Ratios are rows/s per core over 0.5.0, unless they name PostgreSQL. Pairs are wr
 | `light` | Twice PostgreSQL | Not compared; 1.6 times its best earlier median would miss | 7 / 2 | Missed: 7.7 / 2.9 |
 
 `fleet-peak` used 0.95 cores per node, and `saturated` 5.0 cores in all.
+
+## 0.8.0 against 0.7.0
+
+Commits 064b633 and 0ff713f alternated by the same method, with seeds 8101 to 8103. The vCPUs waited 3 to 5 s in the rounds of 0.8.0, and 4 to 16 s in those of 0.7.0.
+
+| Point | Version | Rows/s per core | Write p50; p99, ms | Read p50; p99, ms |
+|---|---|---|---|---|
+| `fleet-rate` | 0.8.0 | 14,360 (14,210-14,770) | 11.0; 18.2 (17.0-18.3) | 4.4; 8.7 (8.0-9.0) |
+| | 0.7.0 | 13,170 (12,710-14,450) | 11.2; 18.9 (17.2-19.3) | 4.5; 9.6 (8.1-10.4) |
+| `fleet-peak` | 0.8.0 | 21,230 (20,300-21,250) | 13.1; 24.2 (23.6-26.1) | 6.2; 13.6 (12.6-15.1) |
+| | 0.7.0 | 20,290 (19,040-20,540) | 14.0; 29.3 (24.3-34.6) | 6.7; 17.5 (13.5-21.6) |
+| `bursts` | 0.8.0 | 26,120 (22,360-26,150) | 9.9; 23.6 (18.8-23.9) | 4.3; 14.6 (10.2-14.7) |
+| | 0.7.0 | 24,610 (24,350-24,790) | 10.1; 25.3 (24.6-28.0) | 4.4; 19.1 (16.1-20.9) |
+| `light` | 0.8.0 | 7,800 (7,290-7,870) | 3.3; 7.1 (6.9-7.2) | 1.2; 2.6 (2.4-2.7) |
+| | 0.7.0 | 7,820 (7,610-8,380) | 4.0; 7.6 (7.3-7.6) | 1.2; 2.5 (2.3-2.7) |
+| `saturated` | 0.8.0 | 28,930 (27,630-29,340) | 9.0; 17.0 (17.0-18.1) | 4.3; 8.5 (8.3-9.3) |
+| | 0.7.0 | 27,920 (21,090-29,040) | 9.3; 18.2 (17.2-26.4) | 4.4; 8.8 (8.6-14.6) |
