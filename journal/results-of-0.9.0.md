@@ -41,3 +41,16 @@ bin/measure light --servers bin/tidemark,postgres --rounds 3 --seed 9101 --prelo
 | `light` | 9,085; 3,162 | 2.87 | 9,920; 9,919 | 8.10; 46.08 | 4.89; 2.14 |
 | `light` | 10,042; 3,220 | 3.12 | 9,941; 9,943 | 6.66; 15.36 | 4.16; 2.27 |
 | `light` | 10,213; 3,140 | 3.25 | 10,046; 10,047 | 6.85; 19.07 | 4.05; 2.16 |
+
+## Chaos scenarios
+
+Each ran once at `91f698c`, on five busy cores and a tmpfs, at 70% of peak. None had a violation.
+
+| Case | Result | Limit |
+|---|---|---|
+| A leader is killed; paused | 131-159 ms; 408-455 ms | 100; 500 |
+| Two nodes fail; return | 322, 418 and **4,145 ms**; up to **4,719 ms**. The cause is unknown. | 600; 150 |
+| Rolling restart | 356 ms | 100 |
+| A node loses half of its CPU, or 3% of its packets | 0.01% of the calls | 1% |
+
+One `promotion` run on four cores took 1.25 s in one shard and 2.39 s in 75, above the scenario's 2 s. It had no control, so the new leader's wait for its index may contribute.
