@@ -1,4 +1,4 @@
-// Package compatibility_test runs this release against the previous one. docs/compatibility.md describes it.
+// Package compatibility_test runs this release against earlier ones. docs/compatibility.md describes it.
 package compatibility_test
 
 import (
@@ -18,9 +18,17 @@ import (
 const (
 	repositoryRoot = "../.."
 	replayPackage  = "./internal/compatibility/replay"
-	// baselineArchive has the source of the previous release. scripts/set-baseline writes it.
-	baselineArchive = "testdata/baseline.tar.gz"
 )
+
+// sourceArchives has the source of the previous release, which scripts/set-baseline writes, and of the first with rolling upgrades.
+var sourceArchives = []string{"baseline.tar.gz", "release-0.7.0.tar.gz"}
+
+// runForEachRelease runs test as a subtest for each of sourceArchives.
+func runForEachRelease(t *testing.T, test func(t *testing.T, sourceArchive string)) {
+	for _, sourceArchive := range sourceArchives {
+		t.Run(sourceArchive, func(t *testing.T) { test(t, sourceArchive) })
+	}
+}
 
 func TestMain(m *testing.M) { localtest.RunMain(m, cli.Run) }
 
@@ -41,10 +49,10 @@ func buildCommand(t *testing.T, sourceDirectory, packagePath string) string {
 	return path
 }
 
-// buildPreviousCommand builds a command of the baseline.
-func buildPreviousCommand(t *testing.T, packagePath string) string {
+// buildPreviousCommand builds a command of an earlier release.
+func buildPreviousCommand(t *testing.T, sourceArchive, packagePath string) string {
 	sourceDirectory := t.TempDir()
-	runCommand(t, "", "tar", "-xzf", baselineArchive, "-C", sourceDirectory)
+	runCommand(t, "", "tar", "-xzf", filepath.Join("testdata", sourceArchive), "-C", sourceDirectory)
 	runCommand(t, "", "cp", "replay/fields.go", filepath.Join(sourceDirectory, replayPackage))
 	return buildCommand(t, sourceDirectory, packagePath)
 }

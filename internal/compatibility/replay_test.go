@@ -25,7 +25,12 @@ var replayedCommands = []protoreflect.Name{
 
 func TestReleasesAgreeAtThePreviousClusterVersion(t *testing.T) {
 	t.Parallel()
-	previous, current := buildPreviousCommand(t, replayPackage), buildCommand(t, repositoryRoot, replayPackage)
+	runForEachRelease(t, checkReleasesAgree)
+}
+
+func checkReleasesAgree(t *testing.T, sourceArchive string) {
+	t.Parallel()
+	previous, current := buildPreviousCommand(t, sourceArchive, replayPackage), buildCommand(t, repositoryRoot, replayPackage)
 	clusterVersion := strings.TrimSpace(runCommand(t, "", previous, "max-version"))
 
 	t.Run("stored fields", func(t *testing.T) {

@@ -108,8 +108,10 @@ type rollingUpgrade struct {
 	isUpgraded     map[*local.Node]bool
 }
 
-func TestRollingUpgradeFailsNoCall(t *testing.T) {
-	previousBinary := buildPreviousCommand(t, "./cmd/tidemark")
+func TestRollingUpgradeFailsNoCall(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
+
+func checkRollingUpgrade(t *testing.T, sourceArchive string) {
+	previousBinary := buildPreviousCommand(t, sourceArchive, "./cmd/tidemark")
 	scenario := chaos.Scenario{Name: "rolling-upgrade", Run: func(harness *chaos.Harness) {
 		(&rollingUpgrade{harness, previousBinary, map[*local.Node]bool{}}).runSteps()
 	}}

@@ -17,11 +17,17 @@ import (
 // A release is modelled by the highest cluster version that its nodes support.
 const (
 	newRelease = version.LatestClusterVersion
-	oldRelease = newRelease - 1
+	// oldestRelease is the first that upgrades one node at a time.
+	oldestRelease = 2
 )
 
 // hasUpgrade selects a quarter of the seeds, independently of their other choices.
-func hasUpgrade(seed uint64) bool { return rand.New(rand.NewPCG(seed, newRelease)).IntN(4) == 0 }
+func hasUpgrade(seed uint64) bool { return rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 }
+
+// drawOldRelease returns the release from which a seed upgrades.
+func drawOldRelease(seed uint64) uint32 {
+	return oldestRelease + rand.New(rand.NewPCG(seed, 4)).Uint32N(newRelease-oldestRelease)
+}
 
 // scheduleUpgrade upgrades each machine before a random time, and from then on repeats the finalization. Machines return to
 // the old release throughout the faults, and most often just as a finalization begins.
@@ -58,11 +64,11 @@ func (machine *machine) installRelease(maxVersion uint32) {
 // rollBackMachine gives a random machine the old release for a part of the fault phase.
 func (cluster *cluster) rollBackMachine() {
 	target := drawElement(cluster.random, cluster.machines...)
-	if target.maxVersion == oldRelease || !cluster.isFaultPhase() {
+	if target.maxVersion == cluster.firstRelease || !cluster.isFaultPhase() {
 		return
 	}
 	cluster.counts["upgrade: rollbacks"]++
-	target.installRelease(oldRelease)
+	target.installRelease(cluster.firstRelease)
 	duration := drawDuration(cluster.random, cluster.loadDuration/20, cluster.loadDuration/4)
 	cluster.scheduleEnd(duration, func() { target.installRelease(newRelease) })
 }

@@ -7,7 +7,7 @@ const (
 	// FirstClusterVersion is that of every cluster that was created before gates existed.
 	FirstClusterVersion = 1
 	// LatestClusterVersion is the highest version of a Gate.
-	LatestClusterVersion = 3
+	LatestClusterVersion = 4
 )
 
 // Gate names a behavior or format that an earlier release lacks. Its value is the first cluster version that has it.
@@ -36,7 +36,7 @@ const (
 	RequestSamples Gate = 3
 )
 
-// GatedFields has the gate of each stored protobuf field, command and enum value that the baseline release lacks, by full name.
+// GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
 // The fields of a message that only gated fields refer to need no entry.
 var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
