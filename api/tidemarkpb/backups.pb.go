@@ -418,7 +418,9 @@ type RestoreSpanRequest struct {
 	Source *RestoreSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// As in LoadRequest.
 	AllowLostDeletes bool `protobuf:"varint,2,opt,name=allow_lost_deletes,json=allowLostDeletes,proto3" json:"allow_lost_deletes,omitempty"`
-	IsDryRun         bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// Change nothing. With undone purges, result_counts has the rows that those cover, and the call ends at the first chunk
+	// in which one of them is not sealed.
+	IsDryRun bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	// The resume_key of the previous response, whose source this request must have.
 	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -492,9 +494,11 @@ type RestoreSpanResponse struct {
 	// Empty once the whole span is restored.
 	ResumeKey []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// The key of the first row with LOAD_RESULT_SEALED.
-	SealedKey     []byte `protobuf:"bytes,4,opt,name=sealed_key,json=sealedKey,proto3" json:"sealed_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SealedKey []byte `protobuf:"bytes,4,opt,name=sealed_key,json=sealedKey,proto3" json:"sealed_key,omitempty"`
+	// In the first response: up to 20 later purges of the span that are undone but not named, and therefore remove their rows.
+	UnnamedPurgeIds []string `protobuf:"bytes,5,rep,name=unnamed_purge_ids,json=unnamedPurgeIds,proto3" json:"unnamed_purge_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreSpanResponse) Reset() {
@@ -551,6 +555,13 @@ func (x *RestoreSpanResponse) GetResumeKey() []byte {
 func (x *RestoreSpanResponse) GetSealedKey() []byte {
 	if x != nil {
 		return x.SealedKey
+	}
+	return nil
+}
+
+func (x *RestoreSpanResponse) GetUnnamedPurgeIds() []string {
+	if x != nil {
+		return x.UnnamedPurgeIds
 	}
 	return nil
 }
@@ -969,9 +980,13 @@ type RestoreSource struct {
 	// If set, only these keys are restored.
 	Span *Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// The IDs or names of purges, or the IDs of their retention policies. They remove no row, and become undone.
+	// A purge of a current policy needs that policy's ID. For RestoreSpan, the policy must then be stopped after the dry run.
 	UndonePurges []string `protobuf:"bytes,4,rep,name=undone_purges,json=undonePurges,proto3" json:"undone_purges,omitempty"`
 	// A span that is not covered at timestamp is restored at the newest earlier time at which it is.
-	AllowStale    bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Later purges that are already undone remove their rows unless undone_purges names them. Without this field,
+	// RestoreCluster refuses to do that.
+	ApplyUndone   bool `protobuf:"varint,20,opt,name=apply_undone,json=applyUndone,proto3" json:"apply_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1052,13 @@ func (x *RestoreSource) GetUndonePurges() []string {
 func (x *RestoreSource) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
+	}
+	return false
+}
+
+func (x *RestoreSource) GetApplyUndone() bool {
+	if x != nil {
+		return x.ApplyUndone
 	}
 	return false
 }
@@ -1204,14 +1226,15 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\xa8\x01\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\xd4\x01\n" +
 	"\x13RestoreSpanResponse\x12.\n" +
 	"\arestore\x18\x01 \x01(\v2\x14.tidemark.v1.RestoreR\arestore\x12#\n" +
 	"\rresult_counts\x18\x02 \x03(\x04R\fresultCounts\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x03 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"sealed_key\x18\x04 \x01(\fR\tsealedKey\"X\n" +
+	"sealed_key\x18\x04 \x01(\fR\tsealedKey\x12*\n" +
+	"\x11unnamed_purge_ids\x18\x05 \x03(\tR\x0funnamedPurgeIds\"X\n" +
 	"\x0eBackupSchedule\x12#\n" +
 	"\revery_seconds\x18\x01 \x01(\x04R\feverySeconds\x12!\n" +
 	"\fkeep_seconds\x18\x02 \x01(\x04R\vkeepSeconds\"\x8c\x01\n" +
@@ -1248,14 +1271,15 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"shardCount\x12&\n" +
 	"\x0fdue_shard_count\x18\a \x01(\rR\rdueShardCount\x12-\n" +
 	"\x12attached_timestamp\x18\b \x01(\x06R\x11attachedTimestamp\x12.\n" +
-	"\arestore\x18\t \x01(\v2\x14.tidemark.v1.RestoreR\arestore\"\xac\x01\n" +
+	"\arestore\x18\t \x01(\v2\x14.tidemark.v1.RestoreR\arestore\"\xcf\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x04span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12#\n" +
 	"\rundone_purges\x18\x04 \x03(\tR\fundonePurges\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
-	"allowStale\"\xd2\x03\n" +
+	"allowStale\x12!\n" +
+	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xd2\x03\n" +
 	"\aRestore\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12/\n" +

@@ -100,8 +100,11 @@ type LoadRequest struct {
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
 	// With fills_absent_keys: a row that a known earlier deletion covers is DELETED or PURGED, and does not fail the call.
 	OmitsCoveredRows bool `protobuf:"varint,7,opt,name=omits_covered_rows,json=omitsCoveredRows,proto3" json:"omits_covered_rows,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Return the results or the refusal, but store no row. The purges of undone_purge_ids need not be marked yet.
+	// It needs cluster version 4: an earlier release ignores it.
+	IsDryRun      bool `protobuf:"varint,20,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -183,6 +186,13 @@ func (x *LoadRequest) GetOmitsCoveredRows() bool {
 	return false
 }
 
+func (x *LoadRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
 type LoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each row of the request.
@@ -247,8 +257,13 @@ func (x *LoadResponse) GetLoweredCount() uint32 {
 }
 
 type MarkPurgeUndoneRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PurgeId       string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	PurgeId string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	// Return the response or the refusal, but mark nothing. It needs cluster version 4: an earlier release ignores it.
+	IsDryRun bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// The retention policy that made the purge. It is required once the receipt is the policy's latest erased one for its span,
+	// because that stands for the earlier receipts: a load that exempts it also returns their rows.
+	PolicyId      string `protobuf:"bytes,3,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +301,20 @@ func (*MarkPurgeUndoneRequest) Descriptor() ([]byte, []int) {
 func (x *MarkPurgeUndoneRequest) GetPurgeId() string {
 	if x != nil {
 		return x.PurgeId
+	}
+	return ""
+}
+
+func (x *MarkPurgeUndoneRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *MarkPurgeUndoneRequest) GetPolicyId() string {
+	if x != nil {
+		return x.PolicyId
 	}
 	return ""
 }
@@ -628,7 +657,7 @@ var File_api_tidemarkpb_load_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xa1\x02\n" +
+	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xbf\x02\n" +
 	"\vLoadRequest\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12%\n" +
@@ -636,13 +665,18 @@ const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\x11fills_absent_keys\x18\x04 \x01(\bR\x0ffillsAbsentKeys\x12,\n" +
 	"\x12allow_lost_deletes\x18\x05 \x01(\bR\x10allowLostDeletes\x12(\n" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12,\n" +
-	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\"\x84\x01\n" +
+	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x14 \x01(\bR\bisDryRun\"\x84\x01\n" +
 	"\fLoadResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\x0e2\x17.tidemark.v1.LoadResultR\aresults\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12#\n" +
-	"\rlowered_count\x18\x03 \x01(\rR\floweredCount\"3\n" +
+	"\rlowered_count\x18\x03 \x01(\rR\floweredCount\"n\n" +
 	"\x16MarkPurgeUndoneRequest\x12\x19\n" +
-	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\"C\n" +
+	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\x12\x1b\n" +
+	"\tpolicy_id\x18\x03 \x01(\tR\bpolicyId\"C\n" +
 	"\x17MarkPurgeUndoneResponse\x12(\n" +
 	"\x10undone_purge_ids\x18\x01 \x03(\tR\x0eundonePurgeIds\"\xaa\x01\n" +
 	"\aLoadJob\x12\x12\n" +

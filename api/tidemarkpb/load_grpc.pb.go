@@ -37,6 +37,7 @@ type LoadsClient interface {
 	// receipts have expired or, with fills_absent_keys, that a deletion at or before as_of covers a row.
 	LoadRows(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 	// MarkPurgeUndone gives a receipt the final state PURGE_STATE_UNDONE, which lets loads exempt the purge. It loads no row.
+	// It needs read, write and range-delete on all spans and keys of the purge.
 	MarkPurgeUndone(ctx context.Context, in *MarkPurgeUndoneRequest, opts ...grpc.CallOption) (*MarkPurgeUndoneResponse, error)
 	// CreateLoadJob returns once every shard of the span has logged the job. Repeating it renews the job, and keeps its as_of.
 	CreateLoadJob(ctx context.Context, in *CreateLoadJobRequest, opts ...grpc.CallOption) (*LoadJob, error)
@@ -115,6 +116,7 @@ type LoadsServer interface {
 	// receipts have expired or, with fills_absent_keys, that a deletion at or before as_of covers a row.
 	LoadRows(context.Context, *LoadRequest) (*LoadResponse, error)
 	// MarkPurgeUndone gives a receipt the final state PURGE_STATE_UNDONE, which lets loads exempt the purge. It loads no row.
+	// It needs read, write and range-delete on all spans and keys of the purge.
 	MarkPurgeUndone(context.Context, *MarkPurgeUndoneRequest) (*MarkPurgeUndoneResponse, error)
 	// CreateLoadJob returns once every shard of the span has logged the job. Repeating it renews the job, and keeps its as_of.
 	CreateLoadJob(context.Context, *CreateLoadJobRequest) (*LoadJob, error)

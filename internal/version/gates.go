@@ -34,6 +34,8 @@ const (
 	ExtendedWrites Gate = 3
 	// RequestSamples lets a node ask its peers for their busiest key prefixes.
 	RequestSamples Gate = 3
+	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
+	UndoChecks Gate = 4
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
