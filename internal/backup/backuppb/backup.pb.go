@@ -265,8 +265,10 @@ type Summary struct {
 	RequestTimestampBound uint64 `protobuf:"fixed64,6,opt,name=request_timestamp_bound,json=requestTimestampBound,proto3" json:"request_timestamp_bound,omitempty"`
 	// The change streams' last sequences add up to at least this, unless files are missing.
 	ChangeSequenceSum uint64 `protobuf:"varint,7,opt,name=change_sequence_sum,json=changeSequenceSum,proto3" json:"change_sequence_sum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No data file with a higher timestamp has expired. It never decreases, and is zero before cluster version 4.
+	FileCutoff    uint64 `protobuf:"fixed64,8,opt,name=file_cutoff,json=fileCutoff,proto3" json:"file_cutoff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -344,6 +346,13 @@ func (x *Summary) GetRequestTimestampBound() uint64 {
 func (x *Summary) GetChangeSequenceSum() uint64 {
 	if x != nil {
 		return x.ChangeSequenceSum
+	}
+	return 0
+}
+
+func (x *Summary) GetFileCutoff() uint64 {
+	if x != nil {
+		return x.FileCutoff
 	}
 	return 0
 }
@@ -1212,7 +1221,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
 	"\bexpiries\x18\n" +
 	" \x03(\v2 .tidemark.backup.v1.StreamExpiryR\bexpiries\x125\n" +
-	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xd7\x02\n" +
+	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xf8\x02\n" +
 	"\aSummary\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12)\n" +
 	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x127\n" +
@@ -1220,7 +1229,9 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x0fexpired_through\x18\x04 \x01(\x06R\x0eexpiredThrough\x12+\n" +
 	"\x11highest_timestamp\x18\x05 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\x12.\n" +
-	"\x13change_sequence_sum\x18\a \x01(\x04R\x11changeSequenceSum\"s\n" +
+	"\x13change_sequence_sum\x18\a \x01(\x04R\x11changeSequenceSum\x12\x1f\n" +
+	"\vfile_cutoff\x18\b \x01(\x06R\n" +
+	"fileCutoff\"s\n" +
 	"\tSpanRules\x12,\n" +
 	"\x05seals\x18\x01 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x128\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\"w\n" +

@@ -283,6 +283,12 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FileCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileCutoff))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.ChangeSequenceSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeSequenceSum))
 		i--
@@ -1331,6 +1337,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.ChangeSequenceSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeSequenceSum))
+	}
+	if m.FileCutoff != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2382,6 +2391,16 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileCutoff", wireType)
+			}
+			m.FileCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4947,6 +4966,16 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileCutoff", wireType)
+			}
+			m.FileCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

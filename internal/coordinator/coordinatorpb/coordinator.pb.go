@@ -1093,8 +1093,11 @@ type ShardSurvey struct {
 	// Changes with the seals and the retention policies. Zero if there are none.
 	RuleChecksum      uint64 `protobuf:"fixed64,3,opt,name=rule_checksum,json=ruleChecksum,proto3" json:"rule_checksum,omitempty"`
 	HasDeletesOrRules bool   `protobuf:"varint,4,opt,name=has_deletes_or_rules,json=hasDeletesOrRules,proto3" json:"has_deletes_or_rules,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These describe the state that has rule_checksum. Release 0.9.0 sets neither.
+	HasNoSeals    bool `protobuf:"varint,5,opt,name=has_no_seals,json=hasNoSeals,proto3" json:"has_no_seals,omitempty"`
+	HasNoPolicies bool `protobuf:"varint,6,opt,name=has_no_policies,json=hasNoPolicies,proto3" json:"has_no_policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
@@ -1151,6 +1154,20 @@ func (x *ShardSurvey) GetRuleChecksum() uint64 {
 func (x *ShardSurvey) GetHasDeletesOrRules() bool {
 	if x != nil {
 		return x.HasDeletesOrRules
+	}
+	return false
+}
+
+func (x *ShardSurvey) GetHasNoSeals() bool {
+	if x != nil {
+		return x.HasNoSeals
+	}
+	return false
+}
+
+func (x *ShardSurvey) GetHasNoPolicies() bool {
+	if x != nil {
+		return x.HasNoPolicies
 	}
 	return false
 }
@@ -1623,12 +1640,15 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\bpolicies\x18\xaa\x01 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12+\n" +
 	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
-	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperandsJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xc8\x01\n" +
+	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperandsJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
 	"\rrule_checksum\x18\x03 \x01(\x06R\fruleChecksum\x12/\n" +
-	"\x14has_deletes_or_rules\x18\x04 \x01(\bR\x11hasDeletesOrRules\"c\n" +
+	"\x14has_deletes_or_rules\x18\x04 \x01(\bR\x11hasDeletesOrRules\x12 \n" +
+	"\fhas_no_seals\x18\x05 \x01(\bR\n" +
+	"hasNoSeals\x12&\n" +
+	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
