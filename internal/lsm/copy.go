@@ -20,6 +20,8 @@ type CopyPosition struct {
 	GCThreshold, DeleteThreshold hlc.Timestamp
 	Since, Through               hlc.Timestamp
 	// The pass has read the tombstones through TombstoneTimestamp, the keys below Key, and the versions of Key above KeyTimestamp.
+	// KeyTimestamp is at least GCThreshold, and one chunk has all versions of a key at or below that: whether a loaded one is
+	// at its commit timestamp or at its origin depends on the replica's compactions.
 	TombstoneTimestamp hlc.Timestamp
 	Key                []byte
 	KeyTimestamp       hlc.Timestamp
@@ -70,11 +72,12 @@ func (view *View) copyVersions(position *CopyPosition, maxBytes int) (records []
 			entry.Timestamp > position.KeyTimestamp && bytes.Equal(entry.Key, position.Key) {
 			continue
 		}
-		if len(records) >= max(maxBytes, 1) && (entry.Timestamp != last.Timestamp || !bytes.Equal(entry.Key, last.Key)) {
-			position.Key, position.KeyTimestamp = bytes.Clone(entry.Key), entry.Timestamp
+		keyTimestamp := max(entry.Timestamp, position.GCThreshold)
+		if len(records) >= max(maxBytes, 1) && (keyTimestamp != last.Timestamp || !bytes.Equal(entry.Key, last.Key)) {
+			position.Key, position.KeyTimestamp = bytes.Clone(entry.Key), keyTimestamp
 			return records, false, filter.close()
 		}
-		records, last.Key, last.Timestamp = entry.AppendRecord(records), append(last.Key[:0], entry.Key...), entry.Timestamp
+		records, last.Key, last.Timestamp = entry.AppendRecord(records), append(last.Key[:0], entry.Key...), keyTimestamp
 	}
 	return records, true, filter.close()
 }

@@ -127,6 +127,10 @@ func beginPass(state *shard.State, cursor *mergepb.Cursor, isFrozen bool) *pb.Er
 		}
 		cursor.SourceIndex, cursor.IsLastPass = max(cursor.SourceIndex, state.AppliedIndex), isFrozen
 	}
+	// A leader of release 0.9.0 or earlier sets such a position, which selects other versions on each replica.
+	if len(cursor.Key) > 0 && cursor.KeyTimestamp < cursor.GcThreshold {
+		return newRefusal("the leader of shard %d has changed during the copy", state.Descriptor.Id)
+	}
 	if state.AppliedIndex < cursor.SourceIndex {
 		return newConflict("shard %d has applied index %d, expected %d", state.Descriptor.Id, state.AppliedIndex, cursor.SourceIndex)
 	}
