@@ -39,13 +39,13 @@ func (history History) ListPredecessorIDs() (ids []uint64) {
 // FindGivingUp returns a shard whose recovery may have given up its part of purge, or nil.
 func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
 	_, idSuffix, _ := strings.Cut(purge.Id, "-")
-	for _, plan := range history {
+	for planIndex, plan := range history {
 		if purge.CommitTimestamp > plan.StartTimestamp {
 			continue
 		}
 		index := slices.IndexFunc(plan.ListDataShards(), func(shard *recoverypb.ShardPlan) bool {
 			mayLackPurge := purge.CommitTimestamp > shard.KeptThrough && !slices.Contains(shard.KeptPurges, idSuffix) ||
-				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(shard.Shard.Lineage, purge, idSuffix)
+				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(getLineage(planIndex, shard), purge, idSuffix)
 			return mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan())
 		})
 		if index >= 0 {

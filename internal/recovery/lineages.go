@@ -119,6 +119,15 @@ func describeHistory(descriptor *pb.ShardDescriptor, recoveredByReplica map[[2]u
 	return fmt.Sprintf("shard %d on nodes %v", descriptor.Id, nodeIDs)
 }
 
+// getLineage returns the lineage of a shard in the plan at planIndex of a history. Only the first plan has valid ones: all of their
+// recoveries precede it, and a later merge gives the source's keys the lineage of the target.
+func getLineage(planIndex int, planned *recoverypb.ShardPlan) []*pb.ShardRecovery {
+	if planIndex > 0 {
+		return nil
+	}
+	return planned.Shard.Lineage
+}
+
 // mayLineageLackPurge reports whether a recovery of lineage after the commit of purge is not known to have kept it.
 // The purge's recovery IDs say which came after it: a given-up timestamp can be above those of the recovered history.
 func mayLineageLackPurge(lineage []*pb.ShardRecovery, purge *pb.Purge, idSuffix string) bool {

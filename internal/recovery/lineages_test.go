@@ -108,3 +108,33 @@ func TestSuccessorKeepsTheGivenUpPurgesOfALineage(t *testing.T) {
 		require.Equal(t, isGivenUp, history.FindGivingUp(purge) != nil, purge.Id)
 	}
 }
+
+// The shards have merged and split again in the successor, which has left both with the empty lineage of the left one.
+func TestLineageReplacesNoShardOfASuccessor(t *testing.T) {
+	left, right := makeLineageShard(2, "", "m", 8), makeLineageShard(4, "m", "", 8)
+	left.MergeGeneration, right.MergeGeneration = 7, 7
+	mergedAway := makeLineageShard(3, "m", "", 5, &pb.ShardRecovery{Epoch: 3, ShardStart: []byte("m")})
+	reports := append(makeLineageReports([]identity.NodeID{1, 2}, 20, left, right),
+		makeLineageReports([]identity.NodeID{4}, 15, makeLineageShard(2, "", "m", 1), mergedAway)...)
+	for _, report := range reports {
+		report.ClusterIds, report.Plan = []uint64{6, 7}, &Plan{PredecessorId: 6, SuccessorId: 7}
+	}
+	plan, err := MakePlan(reports, 8)
+	require.NoError(t, err)
+	require.Len(t, plan.ListDataShards(), 2)
+	require.Equal(t, right.Id, plan.ListDataShards()[1].Shard.Id)
+}
+
+// The purge names the lineage of the right shard, and the merged shard has that of the left one.
+func TestLineageOfALaterPlanGivesUpNoPurge(t *testing.T) {
+	lineage := &pb.ShardRecovery{Epoch: 3, KeptThrough: 500}
+	makePlan := func(startTimestamp uint64) *Plan {
+		return &Plan{StartTimestamp: startTimestamp, Shards: []*recoverypb.ShardPlan{
+			{Shard: makeLineageShard(1, "", "", 1)}, {Shard: makeLineageShard(2, "", "", 5, lineage), KeptThrough: startTimestamp - 1},
+		}}
+	}
+	history := History{makePlan(1000), makePlan(3000)}
+	spans := []*pb.Span{{Start: []byte("x")}}
+	require.Nil(t, history.FindGivingUp(&pb.Purge{Id: "0-successor", CommitTimestamp: 2000, Spans: spans, RecoveryIds: []uint64{1}}))
+	require.NotNil(t, history.FindGivingUp(&pb.Purge{Id: "0-lost", CommitTimestamp: 600, Spans: spans}))
+}

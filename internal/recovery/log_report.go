@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
@@ -56,7 +57,9 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 
 // purgeTracker follows the purges of a log without applying it. It may count a refused part as prepared.
 type purgeTracker struct {
-	span                                 keyspan.Span
+	span keyspan.Span
+	// isSpanKnown is false for a log without a checkpoint. span then includes the shard's keys.
+	isSpanKnown                          bool
 	highestTimestamp, committedTimestamp uint64
 	// freezeTimestamp is zero unless the shard is frozen. Above it, the target of the merge may have applied purges of its keys.
 	freezeTimestamp uint64
@@ -72,7 +75,7 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 	tracker := &purgeTracker{
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
-		freezeTimestamp: state.Merge.GetFreezeTimestamp(),
+		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil,
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -106,8 +109,8 @@ func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
 }
 
 func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
-	for _, command := range commands {
-		tracker.observeCommand(command)
+	for index, command := range commands {
+		tracker.observeCommand(command, hlc.Timestamp(timestamp-uint64(len(commands)-1-index)))
 		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
 	}
 	if tracker.systemWrites != nil {
@@ -119,12 +122,10 @@ func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp
 	}
 }
 
-func (tracker *purgeTracker) observeCommand(command *shardpb.Command) {
+func (tracker *purgeTracker) observeCommand(command *shardpb.Command, timestamp hlc.Timestamp) {
 	switch kind := command.Kind.(type) {
 	case *shardpb.Command_Write:
-		if write := kind.Write; write.IsPurge() && isWithinSpan(write, tracker.span) {
-			tracker.uncommitted = append(tracker.uncommitted, getIDSuffix(write.Id))
-		}
+		tracker.observeWrite(kind.Write, timestamp)
 	case *shardpb.Command_Prepare:
 		tracker.observePrepare(kind.Prepare.GetPart())
 	case *shardpb.Command_Resolve:
@@ -148,9 +149,19 @@ func (tracker *purgeTracker) observeCommand(command *shardpb.Command) {
 	}
 }
 
-// isWithinSpan reports whether write needs no other shard than that of span.
-func isWithinSpan(write *pb.WriteRequest, span keyspan.Span) bool {
-	return !slices.ContainsFunc(span.ListKeysOutside(), func(outside keyspan.Span) bool { return shardpb.ClipWrite(write, outside) != nil })
+// observeWrite counts a purge as applied only if its own entry applies it. Any other needs a Decide, and has that command's
+// timestamp unless it is verified. The timestamp of the log's end says nothing about a verified one, so it counts as prepared.
+func (tracker *purgeTracker) observeWrite(write *pb.WriteRequest, timestamp hlc.Timestamp) {
+	if !write.IsPurge() || !tracker.span.ContainsKey(write.GetHomeKey()) {
+		return
+	}
+	home := shard.State{Descriptor: &pb.ShardDescriptor{Start: tracker.span.Start, End: tracker.span.End}}
+	switch {
+	case tracker.isSpanKnown && home.ContainsWriteAt(write, timestamp):
+		tracker.uncommitted = append(tracker.uncommitted, getIDSuffix(write.Id))
+	case shard.NeedsVerification(write):
+		tracker.observePrepare(write)
+	}
 }
 
 func (tracker *purgeTracker) getContents() *recoverypb.Contents {

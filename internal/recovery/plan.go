@@ -65,9 +65,12 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	for _, descriptor := range known {
 		reserveIDs(plan, descriptor)
 	}
-	logs, known, err := removeReplacedLineages(logs, known)
-	if err != nil {
-		return nil, err
+	// A successor has one history, which generations order. Its lineages prove nothing, because a merge keeps only the target's.
+	if !slices.ContainsFunc(reports, func(report *Report) bool { return len(report.ClusterIds) > 1 }) {
+		var err error
+		if logs, known, err = removeReplacedLineages(logs, known); err != nil {
+			return nil, err
+		}
 	}
 	sources := selectSources(logs, listDescriptors(logs, known))
 	for _, source := range sources {

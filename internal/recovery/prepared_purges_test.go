@@ -3,6 +3,7 @@ package recovery
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -42,4 +43,59 @@ func TestRecoveryGivesUpOnlyThePreparedAndLaterPurges(t *testing.T) {
 		require.False(t, isGivenUp(otherID, keptCommit), name)
 		require.True(t, isGivenUp(otherID, keptCommit+1), name)
 	}
+}
+
+// The home shard is the only one in which the purge deletes. Its log has the write, and later entries.
+func TestRecoveryKeepsATwoPhasePurgeOnlyWithItsDecision(t *testing.T) {
+	const lastTimestamp, commitBelowLog, commitAboveLog = 1000, 900, 1100
+	id, spans := &pb.RequestId{Sequence: 1}, []*pb.Span{{Start: []byte("a"), End: []byte("b")}}
+	descriptor := &pb.ShardDescriptor{Id: 2, End: []byte("m")}
+	decide := &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: id, Commit: true}}}
+	for name, test := range map[string]struct {
+		write *pb.WriteRequest
+		// commit is the purge's timestamp if its entries are those of the log.
+		commit        uint64
+		needsDecision bool
+	}{
+		"local preconditions": {&pb.WriteRequest{Preconditions: []*pb.Precondition{{Key: []byte("c")}, {Key: []byte("d")}}}, lastTimestamp, false},
+		"remote precondition": {&pb.WriteRequest{Preconditions: []*pb.Precondition{{Key: []byte("c")}, {Key: []byte("x")}}}, commitBelowLog, true},
+		"remote add": {&pb.WriteRequest{Mutations: []*pb.Mutation{
+			{Key: []byte("c")}, {Key: []byte("x"), Computation: &pb.Computation{Add: new(int64)}},
+		}}, commitBelowLog, true},
+		"remote put": {&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("c")}, {Key: []byte("x")}}}, commitAboveLog, true},
+		"seal":       {&pb.WriteRequest{Purge: &pb.PurgeOptions{Seal: true}}, commitAboveLog, true},
+	} {
+		test.write.Id, test.write.RangeDeletes = id, spans
+		for _, isCommitted := range []bool{false, true} {
+			for _, hasDecision := range []bool{false, test.needsDecision} {
+				tracker := newPurgeTracker(&shard.State{Descriptor: descriptor})
+				tracker.observeEntry([]*shardpb.Command{{Kind: &shardpb.Command_Write{Write: test.write}}}, 800, isCommitted)
+				if hasDecision {
+					tracker.observeEntry([]*shardpb.Command{decide}, lastTimestamp-1, isCommitted)
+				}
+				tracker.observeEntry(nil, lastTimestamp, isCommitted)
+				home := &source{plan: &recoverypb.ShardPlan{Shard: descriptor}, contents: tracker.getContents()}
+				recordKeptPurges([]*source{home})
+				history := History{{StartTimestamp: 2000, Shards: []*recoverypb.ShardPlan{{Shard: &pb.ShardDescriptor{Id: 1}}, home.plan}}}
+				commit := test.commit
+				if hasDecision {
+					commit = min(commit, lastTimestamp-1)
+				}
+				givingUp := history.FindGivingUp(&pb.Purge{Id: "0-" + getIDSuffix(id), CommitTimestamp: commit, Spans: spans})
+				assert.Equal(t, test.needsDecision && !hasDecision, givingUp != nil, "%s: committed %t, decided %t", name, isCommitted, hasDecision)
+			}
+		}
+	}
+}
+
+// A log without a checkpoint does not show which keys are in other shards.
+func TestLogWithoutASpanKeepsNoUndecidedPurge(t *testing.T) {
+	id := &pb.RequestId{Sequence: 1}
+	write := &pb.WriteRequest{
+		Id: id, RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("b")}}, Preconditions: []*pb.Precondition{{Key: []byte("c")}, {Key: []byte("x")}},
+	}
+	tracker := newPurgeTracker(new(shard.State))
+	tracker.observeEntry([]*shardpb.Command{{Kind: &shardpb.Command_Write{Write: write}}}, 800, false)
+	assert.Empty(t, tracker.getContents().UncommittedPurges)
+	assert.Equal(t, []string{getIDSuffix(id)}, tracker.getContents().PreparedPurges)
 }

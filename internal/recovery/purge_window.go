@@ -12,11 +12,11 @@ type PurgeWindow struct {
 
 // ListPurgeWindows returns windows, which may overlap, that include every purge for which FindGivingUp returns a shard.
 func (history History) ListPurgeWindows() (windows []PurgeWindow) {
-	for _, plan := range history {
+	for planIndex, plan := range history {
 		common := PurgeWindow{After: plan.StartTimestamp, Through: plan.StartTimestamp}
 		for _, shard := range plan.ListDataShards() {
 			common.After = min(common.After, shard.KeptThrough)
-			if len(shard.UnresolvedPurges) > 0 || len(shard.Shard.Lineage) > 0 {
+			if len(shard.UnresolvedPurges) > 0 || len(getLineage(planIndex, shard)) > 0 {
 				windows = append(windows, PurgeWindow{Span: shard.Shard.GetKeySpan(), Through: shard.KeptThrough})
 			}
 		}

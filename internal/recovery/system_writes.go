@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -59,6 +60,11 @@ func (tracker *systemWriteTracker) observeEntry(commands []*shardpb.Command, tim
 	if isCommitted {
 		tracker.committedTimestamp = max(tracker.committedTimestamp, timestamp)
 	}
+}
+
+// isWithinSpan reports whether write needs no other shard than that of span.
+func isWithinSpan(write *pb.WriteRequest, span keyspan.Span) bool {
+	return !slices.ContainsFunc(span.ListKeysOutside(), func(outside keyspan.Span) bool { return shardpb.ClipWrite(write, outside) != nil })
 }
 
 // describeWrites sets the fields of contents that belong to a system shard.

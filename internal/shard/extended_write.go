@@ -41,13 +41,18 @@ func (state *State) ContainsWriteAt(request *pb.WriteRequest, timestamp hlc.Time
 	return ContainsWrite(span, request)
 }
 
+// NeedsVerification reports whether request is verified if it takes two phases. It then commits below the timestamp of its Decide.
+func NeedsVerification(request *pb.WriteRequest) bool {
+	return len(request.Preconditions) > 0 || slices.ContainsFunc(request.Mutations, (*pb.Mutation).IsAdd)
+}
+
 // planWrite completes an extended write that its home shard applies at timestamp.
 func (state *State) planWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) {
 	request.Plan = &pb.CommitPlan{MinTimestamp: uint64(timestamp)}
 	if state.ContainsWriteAt(request, timestamp) {
 		request.Plan.IsExact = true
 	} else {
-		request.Plan.IsVerified = len(request.Preconditions) > 0 || slices.ContainsFunc(request.Mutations, (*pb.Mutation).IsAdd)
+		request.Plan.IsVerified = NeedsVerification(request)
 		state.recordStampedKeys(request, timestamp)
 	}
 }
