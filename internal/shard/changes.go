@@ -7,11 +7,15 @@ import (
 
 // HasChanges is lsm.View.HasChanges for any of spans, which lie in hull.
 func (machine *Machine) HasChanges(hull keyspan.Span, spans []keyspan.Span, since, readTimestamp hlc.Timestamp) (bool, error) {
-	view, failure := machine.acquireView(hull, readTimestamp)
+	state := machine.GetState()
+	view, failure := machine.acquireViewForState(state, hull, readTimestamp)
 	if failure != nil {
 		return false, failure
 	}
 	defer view.Release()
+	if since < state.getHistoryStart(view) {
+		return true, nil
+	}
 	for _, span := range spans {
 		hasChanges, err := view.HasChanges(span, since, readTimestamp)
 		if hasChanges || err != nil {

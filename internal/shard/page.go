@@ -148,13 +148,14 @@ func (machine *Machine) TryScan(request *pb.ScanRequest, readTimestamp hlc.Times
 
 func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Timestamp, cache *PageCache,
 	mode lsm.ReadMode) (response *pb.Response, err error) {
-	span := request.Span.GetKeySpan()
-	view, failure := machine.acquireView(span, readTimestamp)
+	state, span := machine.GetState(), request.Span.GetKeySpan()
+	unrestricted, failure := machine.acquireViewForState(state, span, readTimestamp)
 	if failure != nil {
 		return &pb.Response{Error: failure}, nil
 	}
-	defer view.Release()
-	if view, err = view.WithReadMode(mode); err != nil {
+	defer unrestricted.Release()
+	view, err := unrestricted.WithReadMode(mode)
+	if err != nil {
 		return nil, err
 	}
 	if request.WrittenAfter != 0 {
@@ -164,7 +165,13 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 		cache = nil
 		response, err = scanWithoutValues(view, request, readTimestamp)
 	} else if page := cache.lockPage(machine.pageCacheID.Load(), request, readTimestamp); page != nil {
+		if page.timestamp < state.getHistoryStart(view) {
+			page.pageContent = pageContent{}
+		}
 		response, err = page.serveRequest(view, request, readTimestamp)
+		if err == nil && page.isUpdated && cache.OnHit != nil {
+			cache.OnHit(unrestricted, request, response.Scan)
+		}
 		cache.unlockPage(page)
 	} else {
 		builder := acquirePageBuilder(getRowLimit(request), readTimestamp)

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/lsm"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 // PageCache holds the last results of a node's repeated scans, such as the newest rows of a channel.
 // It is safe for concurrent use. journal/page-cache.md has the measurements.
 type PageCache struct {
+	// OnHit, unless it is nil, gets each page that was served from the cache, with the view of its read. The simulation sets it.
+	OnHit func(*lsm.View, *pb.ScanRequest, *pb.ScanPage)
+
 	limitBytes    int64
 	lastMachineID atomic.Uint64
 

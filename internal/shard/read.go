@@ -45,7 +45,7 @@ func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, rea
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of shard %d was closed", state.Descriptor.Id)
 	}
 	var failure *pb.Error
-	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); readTimestamp < threshold {
+	if threshold := state.getHistoryStart(view); readTimestamp < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "read timestamp %d is below the GC threshold %d of shard %d",
 			readTimestamp, threshold, state.Descriptor.Id)
 		failure.Timestamp = uint64(threshold)
@@ -57,6 +57,12 @@ func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, rea
 		return nil, failure
 	}
 	return view, nil
+}
+
+// getHistoryStart returns the timestamp above which view, acquired for state, has every change. The view's own threshold is not
+// enough: a merge copies no deletion below the source's, which the tree learns only with its next checkpoint.
+func (state *State) getHistoryStart(view *lsm.View) hlc.Timestamp {
+	return max(state.GetReadThreshold(), view.GetGCThreshold())
 }
 
 // Get reads key at readTimestamp. A refusal is in the response; an error means corruption or failed I/O.

@@ -65,7 +65,7 @@ func (machine *Machine) acquireHistoryView(query lsm.HistoryQuery) (*lsm.View, *
 	if failure != nil {
 		return nil, failure
 	}
-	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); query.Start < threshold {
+	if threshold := state.getHistoryStart(view); query.Start < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "start_timestamp %d is below the GC threshold %d of shard %d",
 			query.Start, threshold, state.Descriptor.Id)
 		failure.Timestamp = uint64(threshold)

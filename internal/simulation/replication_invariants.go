@@ -42,6 +42,8 @@ type shardModel struct {
 	// votingPeriods are in order of time.
 	votingPeriods map[identity.ReplicaID][]votingPeriod
 	sentVotes     map[identity.ReplicaID]replica.Vote
+	// frozenRows are those of the shard's last freeze, or nil.
+	frozenRows *frozenRows
 }
 
 // durableCopy is the checkpoint and the log of one replica, from its opening or last split on.
@@ -160,6 +162,7 @@ func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy) {
 	}
 	if state.Applied != previous.Applied {
 		local.shard.recordApplied(state.Applied)
+		cluster.checkMergedRows(local, previous.Applied)
 		if applied := (logPosition{state.Applied.AppliedTerm, state.Applied.AppliedIndex}); !local.synced.isAtOrAbove(applied) {
 			cluster.reportFailure("early apply: node %d applied entry %+v of shard %d, but has synced only %+v",
 				local.node, applied, local.shard.id, local.synced)

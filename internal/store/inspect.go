@@ -4,6 +4,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // The simulation's invariants read the store through this file.
@@ -21,3 +22,6 @@ func (store *Store) HasShardFiles(id identity.ShardID) bool { return store.shard
 
 // GetLogProgress returns the progress of the node's log.
 func (store *Store) GetLogProgress() raftlog.Progress { return store.log.GetProgress() }
+
+// GetPageCache returns the cache of the node's scans.
+func (store *Store) GetPageCache() *shard.PageCache { return store.pageCache }
