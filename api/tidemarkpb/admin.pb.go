@@ -562,6 +562,8 @@ type ClusterStatus struct {
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The cluster is a successor, and FinishRecovery has not been called.
 	IsRecoveryUnfinished bool `protobuf:"varint,45,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
+	// The cluster was restored, and FinishRecovery has not been called. A purge with an unknown name needs an explicit cutoff.
+	NeedsRestoreFinish bool `protobuf:"varint,80,opt,name=needs_restore_finish,json=needsRestoreFinish,proto3" json:"needs_restore_finish,omitempty"`
 	// The number of voters of each shard. A warning names the exceptions in a cluster that was upgraded while it grew.
 	ReplicationFactor uint32 `protobuf:"varint,20,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	// The number of spans with a rate limit.
@@ -691,6 +693,13 @@ func (x *ClusterStatus) GetWarnings() []string {
 func (x *ClusterStatus) GetIsRecoveryUnfinished() bool {
 	if x != nil {
 		return x.IsRecoveryUnfinished
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetNeedsRestoreFinish() bool {
+	if x != nil {
+		return x.NeedsRestoreFinish
 	}
 	return false
 }
@@ -1848,7 +1857,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0eis_at_recovery\x18. \x01(\bR\fisAtRecovery\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xa2\x06\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd4\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1865,7 +1874,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	" \x01(\rR\x06nodeId\x127\n" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x124\n" +
-	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x12-\n" +
+	"\x16is_recovery_unfinished\x18- \x01(\bR\x14isRecoveryUnfinished\x120\n" +
+	"\x14needs_restore_finish\x18P \x01(\bR\x12needsRestoreFinish\x12-\n" +
 	"\x12replication_factor\x18\x14 \x01(\rR\x11replicationFactor\x12(\n" +
 	"\x10rate_limit_count\x18\x1f \x01(\rR\x0erateLimitCount\x121\n" +
 	"\x06backup\x18  \x01(\v2\x19.tidemark.v1.BackupStatusR\x06backup\x124\n" +

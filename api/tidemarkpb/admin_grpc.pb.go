@@ -39,7 +39,7 @@ type AdminClient interface {
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShardVerification], error)
 	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
-	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
+	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff. The latter also follows a restore.
 	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*FinishRecoveryResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
 	// every node supports that version.
@@ -126,7 +126,7 @@ type AdminServer interface {
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[ShardVerification]) error
 	// FinishRecovery attests that every disk of the cluster's predecessors is wiped, and that their interrupted purges are settled.
-	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff.
+	// Until then, no purge becomes erased, and a purge with an unknown name needs an explicit cutoff. The latter also follows a restore.
 	FinishRecovery(context.Context, *FinishRecoveryRequest) (*FinishRecoveryResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
 	// every node supports that version.

@@ -1083,8 +1083,11 @@ type Restore struct {
 	HasFailed bool `protobuf:"varint,10,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	// The cluster whose files are read.
 	WriterClusterId uint64 `protobuf:"fixed64,11,opt,name=writer_cluster_id,json=writerClusterId,proto3" json:"writer_cluster_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of later batches whose deletes the restore applies without their puts, and the purge IDs of the first 100.
+	PartialBatchCount uint64   `protobuf:"varint,30,opt,name=partial_batch_count,json=partialBatchCount,proto3" json:"partial_batch_count,omitempty"`
+	PartialBatchIds   []string `protobuf:"bytes,31,rep,name=partial_batch_ids,json=partialBatchIds,proto3" json:"partial_batch_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -1194,6 +1197,20 @@ func (x *Restore) GetWriterClusterId() uint64 {
 	return 0
 }
 
+func (x *Restore) GetPartialBatchCount() uint64 {
+	if x != nil {
+		return x.PartialBatchCount
+	}
+	return 0
+}
+
+func (x *Restore) GetPartialBatchIds() []string {
+	if x != nil {
+		return x.PartialBatchIds
+	}
+	return nil
+}
+
 var File_api_tidemarkpb_backups_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_backups_proto_rawDesc = "" +
@@ -1279,7 +1296,7 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\rundone_purges\x18\x04 \x03(\tR\fundonePurges\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12!\n" +
-	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xd2\x03\n" +
+	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xae\x04\n" +
 	"\aRestore\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12/\n" +
@@ -1294,7 +1311,9 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
 	"has_failed\x18\n" +
 	" \x01(\bR\thasFailed\x12*\n" +
-	"\x11writer_cluster_id\x18\v \x01(\x06R\x0fwriterClusterId*\xfb\x01\n" +
+	"\x11writer_cluster_id\x18\v \x01(\x06R\x0fwriterClusterId\x12.\n" +
+	"\x13partial_batch_count\x18\x1e \x01(\x04R\x11partialBatchCount\x12*\n" +
+	"\x11partial_batch_ids\x18\x1f \x03(\tR\x0fpartialBatchIds*\xfb\x01\n" +
 	"\fRestoreState\x12\x1d\n" +
 	"\x19RESTORE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RESTORE_STATE_CLOSING\x10\x01\x12 \n" +

@@ -501,11 +501,13 @@ func (x *ErasureDelay) GetHoldName() string {
 
 // GetPurgeRequest has exactly one field.
 type GetPurgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The caller tests ledger_state. Otherwise an erased purge is reported as committed while that is pending or fenced.
+	ReadsLedgerState bool `protobuf:"varint,3,opt,name=reads_ledger_state,json=readsLedgerState,proto3" json:"reads_ledger_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPurgeRequest) Reset() {
@@ -552,6 +554,13 @@ func (x *GetPurgeRequest) GetName() string {
 	return ""
 }
 
+func (x *GetPurgeRequest) GetReadsLedgerState() bool {
+	if x != nil {
+		return x.ReadsLedgerState
+	}
+	return false
+}
+
 type ListPurgesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only the purges that overlap it. A caller without the monitor role must set it, and
@@ -566,8 +575,10 @@ type ListPurgesRequest struct {
 	// A receipt follows its purge's acknowledgement. If this is set, the first page waits for the
 	// receipts of all purges that were acknowledged before the call, which needs every shard's leader.
 	WaitForReceipts bool `protobuf:"varint,5,opt,name=wait_for_receipts,json=waitForReceipts,proto3" json:"wait_for_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in GetPurgeRequest.
+	ReadsLedgerState bool `protobuf:"varint,6,opt,name=reads_ledger_state,json=readsLedgerState,proto3" json:"reads_ledger_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPurgesRequest) Reset() {
@@ -631,6 +642,13 @@ func (x *ListPurgesRequest) GetPageToken() string {
 func (x *ListPurgesRequest) GetWaitForReceipts() bool {
 	if x != nil {
 		return x.WaitForReceipts
+	}
+	return false
+}
+
+func (x *ListPurgesRequest) GetReadsLedgerState() bool {
+	if x != nil {
+		return x.ReadsLedgerState
 	}
 	return false
 }
@@ -2018,17 +2036,19 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\x12\x1b\n" +
-	"\thold_name\x18\x04 \x01(\tR\bholdName\"5\n" +
+	"\thold_name\x18\x04 \x01(\tR\bholdName\"c\n" +
 	"\x0fGetPurgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xc4\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
+	"\x12reads_ledger_state\x18\x03 \x01(\bR\x10readsLedgerState\"\xf2\x01\n" +
 	"\x11ListPurgesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12*\n" +
-	"\x11wait_for_receipts\x18\x05 \x01(\bR\x0fwaitForReceipts\"\x91\x01\n" +
+	"\x11wait_for_receipts\x18\x05 \x01(\bR\x0fwaitForReceipts\x12,\n" +
+	"\x12reads_ledger_state\x18\x06 \x01(\bR\x10readsLedgerState\"\x91\x01\n" +
 	"\x12ListPurgesResponse\x12*\n" +
 	"\x06purges\x18\x01 \x03(\v2\x12.tidemark.v1.PurgeR\x06purges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +

@@ -34,6 +34,10 @@ const (
 	ExtendedWrites Gate = 3
 	// RequestSamples lets a node ask its peers for their busiest key prefixes.
 	RequestSamples Gate = 3
+	// NameCutoffs stores the cutoff of a named purge's point deletes, and that a restore may have lost names.
+	NameCutoffs Gate = 4
+	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
+	PartialBatches Gate = 4
 	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
 	UndoChecks Gate = 4
 )
@@ -70,6 +74,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,
 	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
+
+	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
+	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's

@@ -530,7 +530,9 @@ type ClusterSettings struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	LegalHolds []*tidemarkpb.Hold     `protobuf:"bytes,1,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	// The name and the value of each setting, by name.
-	Values        []*tidemarkpb.Row `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	Values []*tidemarkpb.Row `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// One for each restore that has led to the writer.
+	LostPeriods   []*LostPeriod `protobuf:"bytes,10,rep,name=lost_periods,json=lostPeriods,proto3" json:"lost_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,66 @@ func (x *ClusterSettings) GetValues() []*tidemarkpb.Row {
 	return nil
 }
 
+func (x *ClusterSettings) GetLostPeriods() []*LostPeriod {
+	if x != nil {
+		return x.LostPeriods
+	}
+	return nil
+}
+
+// LostPeriod says that a restore has applied the purges, but maybe not the puts, that committed in (start_timestamp, end_timestamp].
+type LostPeriod struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"fixed64,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	EndTimestamp   uint64                 `protobuf:"fixed64,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LostPeriod) Reset() {
+	*x = LostPeriod{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPeriod) ProtoMessage() {}
+
+func (x *LostPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPeriod.ProtoReflect.Descriptor instead.
+func (*LostPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LostPeriod) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *LostPeriod) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
 type ReceiptFile struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Name                   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -589,7 +651,7 @@ type ReceiptFile struct {
 
 func (x *ReceiptFile) Reset() {
 	*x = ReceiptFile{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +663,7 @@ func (x *ReceiptFile) String() string {
 func (*ReceiptFile) ProtoMessage() {}
 
 func (x *ReceiptFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +676,7 @@ func (x *ReceiptFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptFile.ProtoReflect.Descriptor instead.
 func (*ReceiptFile) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptFile) GetName() string {
@@ -640,7 +702,7 @@ type ReceiptList struct {
 
 func (x *ReceiptList) Reset() {
 	*x = ReceiptList{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +714,7 @@ func (x *ReceiptList) String() string {
 func (*ReceiptList) ProtoMessage() {}
 
 func (x *ReceiptList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +727,7 @@ func (x *ReceiptList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptList.ProtoReflect.Descriptor instead.
 func (*ReceiptList) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReceiptList) GetReceipts() []*LedgerReceipt {
@@ -694,7 +756,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +768,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +781,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetSequence() uint64 {
@@ -790,7 +852,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +864,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +877,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Catalog) GetRuns() []*Run {
@@ -845,7 +907,7 @@ type ChangeStream struct {
 
 func (x *ChangeStream) Reset() {
 	*x = ChangeStream{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +919,7 @@ func (x *ChangeStream) String() string {
 func (*ChangeStream) ProtoMessage() {}
 
 func (x *ChangeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +932,7 @@ func (x *ChangeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStream.ProtoReflect.Descriptor instead.
 func (*ChangeStream) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeStream) GetName() string {
@@ -914,7 +976,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +988,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1001,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetStream() string {
@@ -1017,7 +1079,7 @@ type StreamExpiry struct {
 
 func (x *StreamExpiry) Reset() {
 	*x = StreamExpiry{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1091,7 @@ func (x *StreamExpiry) String() string {
 func (*StreamExpiry) ProtoMessage() {}
 
 func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1104,7 @@ func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExpiry.ProtoReflect.Descriptor instead.
 func (*StreamExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamExpiry) GetStream() string {
@@ -1076,7 +1138,7 @@ type FileIndex struct {
 
 func (x *FileIndex) Reset() {
 	*x = FileIndex{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1150,7 @@ func (x *FileIndex) String() string {
 func (*FileIndex) ProtoMessage() {}
 
 func (x *FileIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1163,7 @@ func (x *FileIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIndex.ProtoReflect.Descriptor instead.
 func (*FileIndex) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileIndex) GetPieces() []*Piece {
@@ -1128,7 +1190,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1202,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1215,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Piece) GetSpan() *tidemarkpb.Span {
@@ -1241,11 +1303,17 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"U\n" +
 	"\tPurgeMark\x12\x19\n" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.tidemark.v1.PurgeStateR\x05state\"o\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.tidemark.v1.PurgeStateR\x05state\"\xb2\x01\n" +
 	"\x0fClusterSettings\x122\n" +
 	"\vlegal_holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\n" +
 	"legalHolds\x12(\n" +
-	"\x06values\x18\x02 \x03(\v2\x10.tidemark.v1.RowR\x06values\"[\n" +
+	"\x06values\x18\x02 \x03(\v2\x10.tidemark.v1.RowR\x06values\x12A\n" +
+	"\flost_periods\x18\n" +
+	" \x03(\v2\x1e.tidemark.backup.v1.LostPeriodR\vlostPeriods\"Z\n" +
+	"\n" +
+	"LostPeriod\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x06R\x0estartTimestamp\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x06R\fendTimestamp\"[\n" +
 	"\vReceiptFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x18highest_commit_timestamp\x18\x02 \x01(\x06R\x16highestCommitTimestamp\"L\n" +
@@ -1306,7 +1374,7 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Marker)(nil),                     // 0: tidemark.backup.v1.Marker
 	(*Head)(nil),                       // 1: tidemark.backup.v1.Head
@@ -1316,60 +1384,62 @@ var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*LedgerReceipt)(nil),              // 5: tidemark.backup.v1.LedgerReceipt
 	(*PurgeMark)(nil),                  // 6: tidemark.backup.v1.PurgeMark
 	(*ClusterSettings)(nil),            // 7: tidemark.backup.v1.ClusterSettings
-	(*ReceiptFile)(nil),                // 8: tidemark.backup.v1.ReceiptFile
-	(*ReceiptList)(nil),                // 9: tidemark.backup.v1.ReceiptList
-	(*Checkpoint)(nil),                 // 10: tidemark.backup.v1.Checkpoint
-	(*Catalog)(nil),                    // 11: tidemark.backup.v1.Catalog
-	(*ChangeStream)(nil),               // 12: tidemark.backup.v1.ChangeStream
-	(*Run)(nil),                        // 13: tidemark.backup.v1.Run
-	(*StreamExpiry)(nil),               // 14: tidemark.backup.v1.StreamExpiry
-	(*FileIndex)(nil),                  // 15: tidemark.backup.v1.FileIndex
-	(*Piece)(nil),                      // 16: tidemark.backup.v1.Piece
-	(*tidemarkpb.BackupSchedule)(nil),  // 17: tidemark.v1.BackupSchedule
-	(*tidemarkpb.NamedSeal)(nil),       // 18: tidemark.v1.NamedSeal
-	(*tidemarkpb.RetentionPolicy)(nil), // 19: tidemark.v1.RetentionPolicy
-	(*shardpb.Receipt)(nil),            // 20: tidemark.shard.v1.Receipt
-	(tidemarkpb.PurgeState)(0),         // 21: tidemark.v1.PurgeState
-	(*tidemarkpb.Hold)(nil),            // 22: tidemark.v1.Hold
-	(*tidemarkpb.Row)(nil),             // 23: tidemark.v1.Row
-	(*tidemarkpb.Span)(nil),            // 24: tidemark.v1.Span
+	(*LostPeriod)(nil),                 // 8: tidemark.backup.v1.LostPeriod
+	(*ReceiptFile)(nil),                // 9: tidemark.backup.v1.ReceiptFile
+	(*ReceiptList)(nil),                // 10: tidemark.backup.v1.ReceiptList
+	(*Checkpoint)(nil),                 // 11: tidemark.backup.v1.Checkpoint
+	(*Catalog)(nil),                    // 12: tidemark.backup.v1.Catalog
+	(*ChangeStream)(nil),               // 13: tidemark.backup.v1.ChangeStream
+	(*Run)(nil),                        // 14: tidemark.backup.v1.Run
+	(*StreamExpiry)(nil),               // 15: tidemark.backup.v1.StreamExpiry
+	(*FileIndex)(nil),                  // 16: tidemark.backup.v1.FileIndex
+	(*Piece)(nil),                      // 17: tidemark.backup.v1.Piece
+	(*tidemarkpb.BackupSchedule)(nil),  // 18: tidemark.v1.BackupSchedule
+	(*tidemarkpb.NamedSeal)(nil),       // 19: tidemark.v1.NamedSeal
+	(*tidemarkpb.RetentionPolicy)(nil), // 20: tidemark.v1.RetentionPolicy
+	(*shardpb.Receipt)(nil),            // 21: tidemark.shard.v1.Receipt
+	(tidemarkpb.PurgeState)(0),         // 22: tidemark.v1.PurgeState
+	(*tidemarkpb.Hold)(nil),            // 23: tidemark.v1.Hold
+	(*tidemarkpb.Row)(nil),             // 24: tidemark.v1.Row
+	(*tidemarkpb.Span)(nil),            // 25: tidemark.v1.Span
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
 	5,  // 1: tidemark.backup.v1.Segment.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	8,  // 2: tidemark.backup.v1.Segment.receipt_file:type_name -> tidemark.backup.v1.ReceiptFile
+	9,  // 2: tidemark.backup.v1.Segment.receipt_file:type_name -> tidemark.backup.v1.ReceiptFile
 	4,  // 3: tidemark.backup.v1.Segment.removed_rules:type_name -> tidemark.backup.v1.SpanRules
 	4,  // 4: tidemark.backup.v1.Segment.added_rules:type_name -> tidemark.backup.v1.SpanRules
 	7,  // 5: tidemark.backup.v1.Segment.settings:type_name -> tidemark.backup.v1.ClusterSettings
 	6,  // 6: tidemark.backup.v1.Segment.marks:type_name -> tidemark.backup.v1.PurgeMark
-	13, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
-	14, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
-	11, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	17, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	18, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
-	19, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
-	20, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	21, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	22, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	23, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
-	5,  // 17: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	3,  // 18: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
-	8,  // 19: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
-	5,  // 20: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	4,  // 21: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
-	7,  // 22: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
-	6,  // 23: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
-	11, // 24: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	13, // 25: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	12, // 26: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
-	24, // 27: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	16, // 28: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	24, // 29: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	14, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
+	15, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
+	12, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
+	18, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	19, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	20, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	21, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	22, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	23, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	24, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	8,  // 17: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	5,  // 18: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	3,  // 19: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
+	9,  // 20: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
+	5,  // 21: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	4,  // 22: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
+	7,  // 23: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
+	6,  // 24: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
+	12, // 25: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
+	14, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	13, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	25, // 28: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	17, // 29: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	25, // 30: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -1383,7 +1453,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

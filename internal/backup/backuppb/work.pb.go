@@ -228,8 +228,12 @@ type RestoreRecord struct {
 	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// From RESTORE_STATE_OPENING on: every restored row has committed below it.
 	RowsTimestamp uint64 `protobuf:"fixed64,11,opt,name=rows_timestamp,json=rowsTimestamp,proto3" json:"rows_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The operator has yet to state that the purges whose names the ledger may lack are settled.
+	MayHaveLostNames bool `protobuf:"varint,20,opt,name=may_have_lost_names,json=mayHaveLostNames,proto3" json:"may_have_lost_names,omitempty"`
+	// Those of the ledger's ClusterSettings.
+	EarlierLostPeriods []*LostPeriod `protobuf:"bytes,21,rep,name=earlier_lost_periods,json=earlierLostPeriods,proto3" json:"earlier_lost_periods,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
@@ -337,6 +341,20 @@ func (x *RestoreRecord) GetRowsTimestamp() uint64 {
 		return x.RowsTimestamp
 	}
 	return 0
+}
+
+func (x *RestoreRecord) GetMayHaveLostNames() bool {
+	if x != nil {
+		return x.MayHaveLostNames
+	}
+	return false
+}
+
+func (x *RestoreRecord) GetEarlierLostPeriods() []*LostPeriod {
+	if x != nil {
+		return x.EarlierLostPeriods
+	}
+	return nil
 }
 
 // WorkRequest asks a node to open a repository, and for at most one operation on it.
@@ -597,7 +615,7 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xd2\x03\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xd3\x04\n" +
 	"\rRestoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
@@ -612,7 +630,9 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\n" +
 	" \x01(\x06R\tclusterId\x12%\n" +
-	"\x0erows_timestamp\x18\v \x01(\x06R\rrowsTimestamp\"\xf9\x03\n" +
+	"\x0erows_timestamp\x18\v \x01(\x06R\rrowsTimestamp\x12-\n" +
+	"\x13may_have_lost_names\x18\x14 \x01(\bR\x10mayHaveLostNames\x12P\n" +
+	"\x14earlier_lost_periods\x18\x15 \x03(\v2\x1e.tidemark.backup.v1.LostPeriodR\x12earlierLostPeriods\"\xf9\x03\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
@@ -660,8 +680,9 @@ var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Run)(nil),                              // 9: tidemark.backup.v1.Run
 	(*tidemarkpb.Restore)(nil),               // 10: tidemark.v1.Restore
 	(*tidemarkpb.RestoreClusterRequest)(nil), // 11: tidemark.v1.RestoreClusterRequest
-	(*tidemarkpb.Error)(nil),                 // 12: tidemark.v1.Error
-	(*Piece)(nil),                            // 13: tidemark.backup.v1.Piece
+	(*LostPeriod)(nil),                       // 12: tidemark.backup.v1.LostPeriod
+	(*tidemarkpb.Error)(nil),                 // 13: tidemark.v1.Error
+	(*Piece)(nil),                            // 14: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
 	6,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
@@ -672,19 +693,20 @@ var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
 	10, // 5: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
 	8,  // 6: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
 	11, // 7: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	9,  // 8: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	9,  // 9: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
-	1,  // 10: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
-	1,  // 11: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
-	2,  // 12: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	12, // 13: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	9,  // 14: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	13, // 15: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 8: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	9,  // 9: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	9,  // 10: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	1,  // 11: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
+	1,  // 12: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
+	2,  // 13: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
+	13, // 14: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	9,  // 15: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	14, // 16: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }

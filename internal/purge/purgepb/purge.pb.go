@@ -39,7 +39,9 @@ type Claim struct {
 	// Empty in the claims of format versions 1 to 5.
 	RunIds []uint64 `protobuf:"fixed64,7,rep,packed,name=run_ids,json=runIds,proto3" json:"run_ids,omitempty"`
 	// The run whose cutoff the others adopt. Zero if the write takes its cutoff from its commit timestamp.
-	CutoffRunId   uint64 `protobuf:"fixed64,8,opt,name=cutoff_run_id,json=cutoffRunId,proto3" json:"cutoff_run_id,omitempty"`
+	CutoffRunId uint64 `protobuf:"fixed64,8,opt,name=cutoff_run_id,json=cutoffRunId,proto3" json:"cutoff_run_id,omitempty"`
+	// For a write with point deletes: a default cutoff of their keys, from the first run. Zero below cluster version 4.
+	KeyCutoff     uint64 `protobuf:"fixed64,9,opt,name=key_cutoff,json=keyCutoff,proto3" json:"key_cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *Claim) GetRunIds() []uint64 {
 func (x *Claim) GetCutoffRunId() uint64 {
 	if x != nil {
 		return x.CutoffRunId
+	}
+	return 0
+}
+
+func (x *Claim) GetKeyCutoff() uint64 {
+	if x != nil {
+		return x.KeyCutoff
 	}
 	return 0
 }
@@ -278,7 +287,7 @@ var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xec\x01\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\x8b\x02\n" +
 	"\x05Claim\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12&\n" +
@@ -286,7 +295,9 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12\x15\n" +
 	"\x06run_id\x18\x06 \x01(\x06R\x05runId\x12\x17\n" +
 	"\arun_ids\x18\a \x03(\x06R\x06runIds\x12\"\n" +
-	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunIdJ\x04\b\x05\x10\x06\"\xb8\x01\n" +
+	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunId\x12\x1d\n" +
+	"\n" +
+	"key_cutoff\x18\t \x01(\x06R\tkeyCutoffJ\x04\b\x05\x10\x06\"\xb8\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +

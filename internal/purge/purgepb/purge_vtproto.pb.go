@@ -52,6 +52,12 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyCutoff))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.CutoffRunId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CutoffRunId))
@@ -302,6 +308,9 @@ func (m *Claim) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RunIds)*8)) + len(m.RunIds)*8
 	}
 	if m.CutoffRunId != 0 {
+		n += 9
+	}
+	if m.KeyCutoff != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -591,6 +600,16 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CutoffRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCutoff", wireType)
+			}
+			m.KeyCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1129,6 +1148,16 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CutoffRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCutoff", wireType)
+			}
+			m.KeyCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

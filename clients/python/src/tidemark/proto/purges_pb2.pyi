@@ -107,26 +107,30 @@ class ErasureDelay(_message.Message):
     def __init__(self, reason: _Optional[_Union[ErasureDelayReason, str]] = ..., message: _Optional[str] = ..., node_ids: _Optional[_Iterable[int]] = ..., hold_name: _Optional[str] = ...) -> None: ...
 
 class GetPurgeRequest(_message.Message):
-    __slots__ = ("id", "name")
+    __slots__ = ("id", "name", "reads_ledger_state")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    READS_LEDGER_STATE_FIELD_NUMBER: _ClassVar[int]
     id: str
     name: str
-    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
+    reads_ledger_state: bool
+    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., reads_ledger_state: bool = ...) -> None: ...
 
 class ListPurgesRequest(_message.Message):
-    __slots__ = ("span", "committed_after", "limit", "page_token", "wait_for_receipts")
+    __slots__ = ("span", "committed_after", "limit", "page_token", "wait_for_receipts", "reads_ledger_state")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     WAIT_FOR_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    READS_LEDGER_STATE_FIELD_NUMBER: _ClassVar[int]
     span: _kv_pb2.Span
     committed_after: int
     limit: int
     page_token: str
     wait_for_receipts: bool
-    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., committed_after: _Optional[int] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., wait_for_receipts: bool = ...) -> None: ...
+    reads_ledger_state: bool
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., committed_after: _Optional[int] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., wait_for_receipts: bool = ..., reads_ledger_state: bool = ...) -> None: ...
 
 class ListPurgesResponse(_message.Message):
     __slots__ = ("purges", "next_page_token", "expired_through")

@@ -249,6 +249,7 @@ export interface ErasureDelay {
 export interface GetPurgeRequest {
   id: string;
   name: string;
+  readsLedgerState: boolean;
 }
 
 export interface ListPurgesRequest {
@@ -257,6 +258,7 @@ export interface ListPurgesRequest {
   limit: number;
   pageToken: string;
   waitForReceipts: boolean;
+  readsLedgerState: boolean;
 }
 
 export interface ListPurgesResponse {
@@ -843,7 +845,7 @@ export const ErasureDelay: MessageFns<ErasureDelay> = {
 };
 
 function createBaseGetPurgeRequest(): GetPurgeRequest {
-  return { id: "", name: "" };
+  return { id: "", name: "", readsLedgerState: false };
 }
 
 export const GetPurgeRequest: MessageFns<GetPurgeRequest> = {
@@ -853,6 +855,9 @@ export const GetPurgeRequest: MessageFns<GetPurgeRequest> = {
     }
     if (message.name !== "") {
       writer.uint32(18).string(message.name);
+    }
+    if (message.readsLedgerState !== false) {
+      writer.uint32(24).bool(message.readsLedgerState);
     }
     return writer;
   },
@@ -886,6 +891,14 @@ export const GetPurgeRequest: MessageFns<GetPurgeRequest> = {
             message.name = reader.string();
             continue;
           }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.readsLedgerState = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -905,12 +918,20 @@ export const GetPurgeRequest: MessageFns<GetPurgeRequest> = {
     const message = createBaseGetPurgeRequest();
     message.id = object.id ?? "";
     message.name = object.name ?? "";
+    message.readsLedgerState = object.readsLedgerState ?? false;
     return message;
   },
 };
 
 function createBaseListPurgesRequest(): ListPurgesRequest {
-  return { span: undefined, committedAfter: 0n, limit: 0, pageToken: "", waitForReceipts: false };
+  return {
+    span: undefined,
+    committedAfter: 0n,
+    limit: 0,
+    pageToken: "",
+    waitForReceipts: false,
+    readsLedgerState: false,
+  };
 }
 
 export const ListPurgesRequest: MessageFns<ListPurgesRequest> = {
@@ -932,6 +953,9 @@ export const ListPurgesRequest: MessageFns<ListPurgesRequest> = {
     }
     if (message.waitForReceipts !== false) {
       writer.uint32(40).bool(message.waitForReceipts);
+    }
+    if (message.readsLedgerState !== false) {
+      writer.uint32(48).bool(message.readsLedgerState);
     }
     return writer;
   },
@@ -989,6 +1013,14 @@ export const ListPurgesRequest: MessageFns<ListPurgesRequest> = {
             message.waitForReceipts = reader.bool();
             continue;
           }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.readsLedgerState = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1013,6 +1045,7 @@ export const ListPurgesRequest: MessageFns<ListPurgesRequest> = {
     message.limit = object.limit ?? 0;
     message.pageToken = object.pageToken ?? "";
     message.waitForReceipts = object.waitForReceipts ?? false;
+    message.readsLedgerState = object.readsLedgerState ?? false;
     return message;
   },
 };
