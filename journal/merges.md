@@ -29,8 +29,8 @@ These options were reasoned, not measured.
 - **The GC policy takes the lower version.** With the higher one, the merged shard would ignore a hold that had yet to reach the other shard.
 - **No record marks a merged shard.** A descriptor with a higher `merge_generation` over its start key proves it, to replicas and to each copy of the directory.
 - **Replicas may overlap on a node.** Blocking a lagging target until a newer child is gone could cost a quorum. Its split omits that child instead.
-- **Every voter logs the copy before the freeze.** A recovery then lacks the source's keys only if all holders of `FINISH` lose it after the source was erased.
-  Such keys get a shard without a copy, like any shard that has lost all disks.
+- **Every voter logs the copy before the freeze.** A recovery then lacks the source's keys only if all holders of `FINISH` lose it after the source was erased,
+  which [waits for a checkpoint](bugs/lost-log-after-merge.md). Such keys get a shard without a copy, like any shard that has lost all disks.
 
 ## Recovery
 

@@ -44,7 +44,32 @@ func (service *Service) handleVoterRequest(_ identity.NodeID, request *mergepb.V
 		respond(&mergepb.Response{})
 		return
 	}
-	respond(&mergepb.Response{Error: service.prepareVoter(identity.ShardID(request.PrepareTargetId))})
+	var failure *pb.Error
+	if source := request.ReplacedSource; source == nil {
+		failure = service.prepareVoter(identity.ShardID(request.PrepareTargetId))
+	} else if !service.Store.HasMergeCheckpoint(source) {
+		failure = newConflict("node %d has no checkpoint after the merge of shard %d", service.NodeID, source.Id)
+	}
+	respond(&mergepb.Response{Error: failure})
+}
+
+// queryMergeCheckpoint is a store.MergeCheckpointQuery. A node of release 0.9.0 or earlier refuses the request with
+// PRECONDITION_FAILED. It counts, or the source and the erasure of its rows would wait for the upgrade.
+func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescriptor, done func(isCheckpointed bool)) {
+	hasCheckpoint, remainingCount := map[identity.ReplicaID]bool{}, len(successor.Replicas)
+	for _, member := range successor.Replicas {
+		callNode(service, voterMethod, member.GetNode(), &mergepb.VoterRequest{ReplacedSource: source}, func(response *mergepb.Response) {
+			if remainingCount == 0 {
+				return
+			}
+			hasCheckpoint[member.GetReplicaID()] = response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED
+			isCheckpointed := successor.HasQuorum(func(id identity.ReplicaID) bool { return hasCheckpoint[id] })
+			if remainingCount--; isCheckpointed || remainingCount == 0 {
+				remainingCount = 0
+				done(isCheckpointed)
+			}
+		})
+	}
 }
 
 // prepareVoter starts the rewrite that would otherwise block the apply of BEGIN, and fails until none is needed.

@@ -75,6 +75,7 @@ func New(options Options) *Service {
 	service := &Service{Options: options, targets: map[identity.ShardID]*target{}, trimming: map[identity.ShardID]bool{}}
 	leaderMethod.Handle(options.Endpoint, service.handleLeaderRequest)
 	voterMethod.Handle(options.Endpoint, service.handleVoterRequest)
+	options.Store.SetMergeCheckpointQuery(service.queryMergeCheckpoint)
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.observeLeaderState, OnLeadershipLost: service.observeLeadershipLost})
 	return service
 }

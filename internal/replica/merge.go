@@ -185,7 +185,7 @@ func (replica *Replica) adoptMergeStep() bool {
 	switch kind {
 	case shardpb.MergeStep_KIND_BEGIN:
 		replica.checkpoint.published = replica.state
-	case shardpb.MergeStep_KIND_CANCEL:
+	case shardpb.MergeStep_KIND_CANCEL, shardpb.MergeStep_KIND_FINISH: // The checkpoint drops the copy, or lets the nodes erase the source.
 		replica.checkpoint.isRequested = true
 	default:
 	}

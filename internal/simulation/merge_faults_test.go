@@ -18,16 +18,20 @@ func runDisjointMergeScenario(t *testing.T, script func(scenario *scenario, sour
 	configure := func(parameters *parameters) { parameters.shardCount, parameters.machineCount = 2, 2*founderCount }
 	runScenario(t, configure, func(scenario *scenario) {
 		scenario.runFor(2 * time.Second)
-		sourceMachines := scenario.machines[founderCount:]
-		for index, added := range sourceMachines {
-			scenario.replaceVoter(9, scenario.machines[index], added)
-			scenario.runFor(time.Second)
-		}
-		scenario.transferLeader(sourceShard, sourceMachines[0])
-		scenario.putEveryKey()
-		scenario.runFor(5 * time.Second)
-		script(scenario, sourceMachines)
+		script(scenario, scenario.moveSourceToAddedMachines())
 	})
+}
+
+func (scenario *scenario) moveSourceToAddedMachines() (sourceMachines []*machine) {
+	sourceMachines = scenario.machines[founderCount:]
+	for index, added := range sourceMachines {
+		scenario.replaceVoter(9, scenario.machines[index], added)
+		scenario.runFor(time.Second)
+	}
+	scenario.transferLeader(sourceShard, sourceMachines[0])
+	scenario.putEveryKey()
+	scenario.runFor(5 * time.Second)
+	return sourceMachines
 }
 
 // Two voters miss the freeze, two lose it with their disks, and the fifth has removed its replica. None reaches the directory.

@@ -34,6 +34,8 @@ type localShard struct {
 	state     shardState
 	// mergeGeneration is the last one that observeMerge has followed.
 	mergeGeneration uint64
+	// isReplaced is set once the node knows that a merge has replaced the shard.
+	isReplaced bool
 	// replica is nil in every state but shardRunning.
 	replica *replica.Replica
 	// corruption is set in shardCorrupt, and stays through shardBusy until a replica is opened.

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -43,27 +41,6 @@ func (local *localShard) getDescriptor() *pb.ShardDescriptor {
 		return local.corruption.descriptor
 	default:
 		return nil
-	}
-}
-
-// RemoveReplacedShards removes the replicas that successor, a committed descriptor, has replaced.
-func (store *Store) RemoveReplacedShards(successor *pb.ShardDescriptor) {
-	if successor.GetMergeGeneration() == 0 {
-		return
-	}
-	shards := store.getShardList(successor.GetShardID().IsSystem())
-	for _, local := range store.listOverlaps(successor) {
-		if descriptor := local.getDescriptor(); descriptor != nil && successor.HasReplaced(descriptor) {
-			store.removeShard(local)
-			*shards = slices.DeleteFunc(slices.Clone(*shards), func(other *localShard) bool { return other == local })
-		}
-	}
-}
-
-// RemoveIfReplaced removes the local replica of a shard if the node's routes show that it was merged into another.
-func (store *Store) RemoveIfReplaced(id identity.ShardID) {
-	if local := store.shardsByID[id]; local != nil {
-		store.RemoveReplacedShards(store.findOwner(id, local.span.Start))
 	}
 }
 

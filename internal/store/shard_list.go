@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -40,19 +42,28 @@ func (store *Store) getRoutes(isSystem bool) *routing.Cache {
 	return store.options.Routes
 }
 
-// listOverlaps returns the other shards of the descriptor's key space that start in its span, or directly precede and overlap it.
+// listStartingIn returns the shards whose start key is in span.
+func (shards shardList) listStartingIn(span keyspan.Span) shardList {
+	shards = shards[sort.Search(len(shards), func(index int) bool { return bytes.Compare(shards[index].span.Start, span.Start) >= 0 }):]
+	return shards[:sort.Search(len(shards), func(index int) bool { return !span.EndsAfter(shards[index].span.Start) })]
+}
+
+// listOverlaps returns the other shards of the descriptor's key space that overlap it. It examines all of them, because any number
+// of newer children can follow a parent that lags behind a merge.
 func (store *Store) listOverlaps(descriptor *pb.ShardDescriptor) (overlaps []*localShard) {
-	shards, span := *store.getShardList(descriptor.GetShardID().IsSystem()), descriptor.GetKeySpan()
-	first := sort.Search(len(shards), func(index int) bool { return bytes.Compare(shards[index].span.Start, span.Start) >= 0 })
-	for _, local := range shards[max(first-1, 0):] {
-		if !span.EndsAfter(local.span.Start) {
-			break
-		}
+	span := descriptor.GetKeySpan()
+	for _, local := range *store.getShardList(descriptor.GetShardID().IsSystem()) {
 		if local.id != descriptor.GetShardID() && local.span.Overlaps(span) {
 			overlaps = append(overlaps, local)
 		}
 	}
 	return overlaps
+}
+
+// unlistShard makes the keys of local available to other shards. Its ID stays reserved until releaseShard.
+func (store *Store) unlistShard(local *localShard) {
+	shards := store.getShardList(local.id.IsSystem())
+	*shards = slices.DeleteFunc(slices.Clone(*shards), func(other *localShard) bool { return other == local })
 }
 
 // FindShardIn returns the system shard or the data shard whose local replica contains key, or zero.

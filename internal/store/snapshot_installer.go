@@ -28,6 +28,7 @@ func (store snapshotInstaller) ReclaimSpace(incoming *snapshot.Incoming) {
 
 // CheckSnapshot returns a reply if the snapshot must not be installed.
 func (store snapshotInstaller) CheckSnapshot(incoming *snapshot.Incoming) *storepb.SnapshotReply {
+	store.removeShardsReplacedByCheckpoint(incoming.State.Descriptor)
 	store.ObserveDescriptor(incoming.State.Descriptor)
 	incoming.IsFromLeader = incoming.IsFromLeader && !store.findKeptLog(incoming).HasEntryAfterTerm(incoming.SenderTerm)
 	local := store.shardsByID[incoming.Spec.ShardID]

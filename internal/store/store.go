@@ -116,6 +116,7 @@ type Store struct {
 	// checkNewReplica and getRecordedDescriptor may be nil.
 	checkNewReplica       func(NewReplica) error
 	getRecordedDescriptor func(identity.ShardID) *pb.ShardDescriptor
+	queryMergeCheckpoint  MergeCheckpointQuery
 
 	observers     []Observer
 	skippedSplits *skippedsplit.Registry
@@ -320,8 +321,7 @@ func (store *Store) releaseShard(local *localShard) {
 	delete(store.shardsByID, local.id)
 	store.sender.RemoveShard(local.id)
 	store.Repair.Loss.RemoveShard(local.id)
-	shards := store.getShardList(local.id.IsSystem())
-	*shards = slices.DeleteFunc(slices.Clone(*shards), func(other *localShard) bool { return other == local })
+	store.unlistShard(local)
 }
 
 func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {

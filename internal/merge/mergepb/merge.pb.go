@@ -439,9 +439,11 @@ type VoterRequest struct {
 	// Fail until the replica of this shard could begin a merge without rewriting a table.
 	PrepareTargetId uint64 `protobuf:"varint,1,opt,name=prepare_target_id,json=prepareTargetId,proto3" json:"prepare_target_id,omitempty"`
 	// The result of a merge whose source had a replica on the node.
-	Merged        *tidemarkpb.Route `protobuf:"bytes,2,opt,name=merged,proto3" json:"merged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Merged *tidemarkpb.Route `protobuf:"bytes,2,opt,name=merged,proto3" json:"merged,omitempty"`
+	// Fail with CONFLICT until the checkpoint of a replica has replaced this source.
+	ReplacedSource *tidemarkpb.ShardDescriptor `protobuf:"bytes,3,opt,name=replaced_source,json=replacedSource,proto3" json:"replaced_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterRequest) Reset() {
@@ -484,6 +486,13 @@ func (x *VoterRequest) GetPrepareTargetId() uint64 {
 func (x *VoterRequest) GetMerged() *tidemarkpb.Route {
 	if x != nil {
 		return x.Merged
+	}
+	return nil
+}
+
+func (x *VoterRequest) GetReplacedSource() *tidemarkpb.ShardDescriptor {
+	if x != nil {
+		return x.ReplacedSource
 	}
 	return nil
 }
@@ -593,10 +602,11 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"isLastPass\x12/\n" +
 	"\x13tombstone_timestamp\x18\a \x01(\x06R\x12tombstoneTimestamp\x12\x10\n" +
 	"\x03key\x18\b \x01(\fR\x03key\x12#\n" +
-	"\rkey_timestamp\x18\t \x01(\x06R\fkeyTimestamp\"f\n" +
+	"\rkey_timestamp\x18\t \x01(\x06R\fkeyTimestamp\"\xad\x01\n" +
 	"\fVoterRequest\x12*\n" +
 	"\x11prepare_target_id\x18\x01 \x01(\x04R\x0fprepareTargetId\x12*\n" +
-	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\"\xc3\x01\n" +
+	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\x12E\n" +
+	"\x0freplaced_source\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x0ereplacedSource\"\xc3\x01\n" +
 	"\bResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x120\n" +
@@ -623,18 +633,19 @@ func file_internal_merge_mergepb_merge_proto_rawDescGZIP() []byte {
 var file_internal_merge_mergepb_merge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_merge_mergepb_merge_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_merge_mergepb_merge_proto_goTypes = []any{
-	(Reason)(0),               // 0: tidemark.merge.v1.Reason
-	(*LeaderRequest)(nil),     // 1: tidemark.merge.v1.LeaderRequest
-	(*Offer)(nil),             // 2: tidemark.merge.v1.Offer
-	(*Read)(nil),              // 3: tidemark.merge.v1.Read
-	(*Cursor)(nil),            // 4: tidemark.merge.v1.Cursor
-	(*VoterRequest)(nil),      // 5: tidemark.merge.v1.VoterRequest
-	(*Response)(nil),          // 6: tidemark.merge.v1.Response
-	(*shardpb.GCPolicy)(nil),  // 7: tidemark.shard.v1.GCPolicy
-	(*shardpb.Merge)(nil),     // 8: tidemark.shard.v1.Merge
-	(*tidemarkpb.Route)(nil),  // 9: tidemark.v1.Route
-	(*tidemarkpb.Error)(nil),  // 10: tidemark.v1.Error
-	(*shardpb.MergeStep)(nil), // 11: tidemark.shard.v1.MergeStep
+	(Reason)(0),                        // 0: tidemark.merge.v1.Reason
+	(*LeaderRequest)(nil),              // 1: tidemark.merge.v1.LeaderRequest
+	(*Offer)(nil),                      // 2: tidemark.merge.v1.Offer
+	(*Read)(nil),                       // 3: tidemark.merge.v1.Read
+	(*Cursor)(nil),                     // 4: tidemark.merge.v1.Cursor
+	(*VoterRequest)(nil),               // 5: tidemark.merge.v1.VoterRequest
+	(*Response)(nil),                   // 6: tidemark.merge.v1.Response
+	(*shardpb.GCPolicy)(nil),           // 7: tidemark.shard.v1.GCPolicy
+	(*shardpb.Merge)(nil),              // 8: tidemark.shard.v1.Merge
+	(*tidemarkpb.Route)(nil),           // 9: tidemark.v1.Route
+	(*tidemarkpb.ShardDescriptor)(nil), // 10: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),           // 11: tidemark.v1.Error
+	(*shardpb.MergeStep)(nil),          // 12: tidemark.shard.v1.MergeStep
 }
 var file_internal_merge_mergepb_merge_proto_depIdxs = []int32{
 	2,  // 0: tidemark.merge.v1.LeaderRequest.offer:type_name -> tidemark.merge.v1.Offer
@@ -645,15 +656,16 @@ var file_internal_merge_mergepb_merge_proto_depIdxs = []int32{
 	8,  // 5: tidemark.merge.v1.Read.merge:type_name -> tidemark.shard.v1.Merge
 	4,  // 6: tidemark.merge.v1.Read.cursor:type_name -> tidemark.merge.v1.Cursor
 	9,  // 7: tidemark.merge.v1.VoterRequest.merged:type_name -> tidemark.v1.Route
-	10, // 8: tidemark.merge.v1.Response.error:type_name -> tidemark.v1.Error
-	9,  // 9: tidemark.merge.v1.Response.route:type_name -> tidemark.v1.Route
-	11, // 10: tidemark.merge.v1.Response.step:type_name -> tidemark.shard.v1.MergeStep
-	4,  // 11: tidemark.merge.v1.Response.cursor:type_name -> tidemark.merge.v1.Cursor
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 8: tidemark.merge.v1.VoterRequest.replaced_source:type_name -> tidemark.v1.ShardDescriptor
+	11, // 9: tidemark.merge.v1.Response.error:type_name -> tidemark.v1.Error
+	9,  // 10: tidemark.merge.v1.Response.route:type_name -> tidemark.v1.Route
+	12, // 11: tidemark.merge.v1.Response.step:type_name -> tidemark.shard.v1.MergeStep
+	4,  // 12: tidemark.merge.v1.Response.cursor:type_name -> tidemark.merge.v1.Cursor
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_merge_mergepb_merge_proto_init() }
