@@ -17,8 +17,9 @@ import (
 const (
 	// maxActiveCount bounds the merges that one node drives at a time.
 	maxActiveCount = 4
-	// maxLivePassCount is the number of passes after which a source freezes although its writes keep up with the copy.
-	maxLivePassCount = 4
+	// From minOutpacedPassCount passes on, one that is no smaller than the previous one shows that the source's writes keep up
+	// with the copy. The source then freezes.
+	minOutpacedPassCount = 4
 	// No voter of the target lags by more than maxVoterLag chunks. At the freeze, each has logged all of them.
 	maxVoterLag = 16
 	// drainDuration is how long the shards refuse cross-shard writes while they wait for the unresolved ones.
@@ -38,8 +39,8 @@ type target struct {
 	// sourceID is set from the acceptance of an offer until the decision.
 	sourceID uint64
 	// cursor is the position after the last applied chunk.
-	cursor                    *mergepb.Cursor
-	passCount, passChunkCount int
+	cursor                                            *mergepb.Cursor
+	passCount, passChunkCount, previousPassChunkCount int
 	// chunkIndexes has the log indexes of the last maxVoterLag steps.
 	chunkIndexes []uint64
 	// freezeTime is zero until the shards begin to drain.
@@ -184,7 +185,8 @@ func (target *target) beginMerge(source *pb.ShardDescriptor) {
 // copyChunk logs the source's next chunk. Once a pass has needed only one, it first drains the target and freezes the source.
 func (target *target) copyChunk() {
 	state, cursor := target.leader.GetState(), target.cursor
-	isCaughtUp := cursor.Through == 0 && (target.passChunkCount == 1 || target.passCount >= maxLivePassCount)
+	isOutpaced := target.passCount >= minOutpacedPassCount && target.passChunkCount >= target.previousPassChunkCount
+	isCaughtUp := cursor.Through == 0 && (target.passChunkCount == 1 || isOutpaced)
 	read, timeout := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}, stepTimeout
 	requiredIndex := target.chunkIndexes[0]
 	if read.Freezes {
@@ -222,16 +224,19 @@ func (target *target) copyChunk() {
 	})
 }
 
-// advanceCursor continues after a chunk of byteCount bytes. While the source serves, the node's merges share the rate of snapshots.
+// advanceCursor continues after a chunk of byteCount bytes. In their first passes, the node's merges share the rate of snapshots.
+// The later ones copy only new writes, and would never catch up with a source that gets them at a higher rate.
 func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 	if target.cursor.Through == 0 {
-		target.passCount, target.passChunkCount = target.passCount+1, 0
+		target.passCount, target.previousPassChunkCount, target.passChunkCount = target.passCount+1, target.passChunkCount, 0
 	}
 	target.passChunkCount++
 	target.cursor, target.waitTime = next, 0
 	var delay time.Duration
 	if byteCount > 0 && !next.IsLastPass {
 		target.chunkIndexes = append(target.chunkIndexes[len(target.chunkIndexes)/maxVoterLag:], target.leader.GetState().AppliedIndex)
+	}
+	if target.passCount == 1 {
 		bytesPerSecond := min(target.Store.GetBudgets().SnapshotBytesPerSecond, snapshot.BaseBytesPerSecond)
 		delay = time.Duration(byteCount*len(target.targets)) * time.Second / time.Duration(bytesPerSecond)
 	}

@@ -1,0 +1,18 @@
+# A merge freezes a source that is written faster than it is copied
+
+State: partly fixed
+
+**Found by:** a model tester of replication.
+
+**How it showed:** With `--snapshot-rate 2MiB`, `shard merge` took a source that received 6 MB/s. Each pass of the copy was over three times as large as the one
+before. The source froze after the fourth, and its requests waited for 2 to 23 s instead of two log rounds.
+
+**Cause:** Every live pass obeyed the rate of snapshots, and the source froze after four passes, whatever remained.
+
+**Fix:** Only the first pass obeys that rate. The later ones copy what the source has accepted meanwhile, and continue for as long as they shrink.
+A source that gets more than one chunk of 512 KiB in each round of the target's log still freezes with a backlog. Such a merge must be given up, but a
+merge that is refused also delays the erasure of a purged bound, so that was not done.
+
+**Test:** `TestMergeCatchesUpWithASourceThatExceedsTheSnapshotRate` in `internal/simulation`. `TestMergeFreezesNoSourceThatOutpacesItsCopy` shows what remains.
+
+**Cost:** The later passes can exceed `--snapshot-rate`, with one chunk in flight; not measured.
