@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,15 +53,33 @@ func TestTutorial(t *testing.T) {
 	runProcedure(t, nil, strings.Join(readProcedure(t, "tutorial.md", "Tutorial: a chat channel"), ""))
 }
 
+func TestTutorialPolicyRemovesOnlyMessages(t *testing.T) {
+	t.Parallel()
+	blocks := readProcedure(t, "tutorial.md", "Tutorial: a chat channel")
+	policies := blocks[slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "retention set") })]
+	runProcedure(t, nil, `
+for key in 12,general,archived 12,general,member,alice 12,general,total 12,random,member,bob 13,general,message,1; do
+  tidemark put --tuple $key ${key//,/-}
+done
+tidemark put --tuple 12,general,message,1 expired`+strings.ReplaceAll(policies, "30d", "1s")+`
+while [[ $(list_values) == *expired* ]]; do sleep 1; ((SECONDS < 300)); done
+list_values # prints 12-general-archived,12-general-member-alice,12-general-total,12-random-member-bob,13-general-message-1`)
+}
+
 func TestProcedureMigratesUnderConcurrentWrites(t *testing.T) {
 	t.Parallel()
 	jobCreation, remainder, _ := strings.Cut(strings.TrimSpace(readProcedure(t, "export-import.md", "Migrate from another store")[0]), "\n")
 	runProcedure(t, nil, jobCreation+`
 for key in a b c d/1; do echo '{"key": "'$key'", "value": "old"}' >snapshot-${key:0:1}.jsonl; done
+printf '{"key": "total", "value_hex": "%016x%016x"}' 43 1 >snapshot-total.jsonl
+printf '{"key": "total", "value_hex": "%016x%016x"}' 44 1 >counters.jsonl
 tidemark put b new
 tidemark delete c
 tidemark delete-range --prefix d/ --yes
 `+remainder+`
+tidemark add total 1
+tidemark get-counter total --output json | jq -r .total # prints 45
+tidemark delete total
 list_values # prints old,new`)
 }
 
@@ -75,16 +94,6 @@ list_values # prints first,second
 tidemark export --prefix acme/ acme.jsonl
 tidemark put acme/3 third`+blocks[1]+`
 list_values # prints first,second`)
-}
-
-func TestProcedureErasesOnePerson(t *testing.T) {
-	t.Parallel()
-	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, `
-tidemark put a by-bob && tidemark put b index-entry && tidemark put --tuple author,12,bob,general,1 "61 62"
-tidemark put c by-bob && tidemark put --tuple author,12,bob,random,1 63
-tidemark put d by-alice`+readProcedure(t, "data-modelling.md", "Erasing one person")[0]+`
-list_values # prints by-alice
-tidemark purge status erase-bob-rows --output json | jq -r .state # prints erased`)
 }
 
 func TestProcedureRestoresATenantAndACluster(t *testing.T) {

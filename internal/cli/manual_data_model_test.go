@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/tuple"
+)
+
+// message has the values of the variables in the tuples of data-modelling.md.
+type message struct{ tenant, channel, user, sequence, hash string }
+
+// readTuples returns the tuples in the table row of data-modelling.md that starts with title, as arguments of --tuple.
+func (message message) readTuples(t *testing.T, title string) (tuples []string) {
+	content, err := os.ReadFile("../../docs/data-modelling.md")
+	require.NoError(t, err)
+	row := regexp.MustCompile(`(?m)^\| ` + title + ` \|.*$`).FindString(string(content))
+	variables := strings.NewReplacer("tenant", message.tenant, "channel", message.channel, "user", message.user, "sequence", message.sequence,
+		"hash", message.hash, " ", "", `"`, "")
+	for _, match := range regexp.MustCompile("`\\((.*?)\\)`").FindAllStringSubmatch(row, -1) {
+		tuples = append(tuples, variables.Replace(match[1]))
+	}
+	require.NotEmpty(t, tuples, title)
+	return tuples
+}
+
+func packHex(text string) string {
+	var elements []any
+	for element := range strings.SplitSeq(text, ",") {
+		if number, err := strconv.Atoi(element); err == nil {
+			elements = append(elements, number)
+		} else {
+			elements = append(elements, element)
+		}
+	}
+	return hex.EncodeToString(tuple.MustPack(elements...))
+}
+
+// formatPost returns the commands that store the message's rows.
+func (message message) formatPost(t *testing.T) string {
+	key, index, author := message.readTuples(t, "Message")[0], message.readTuples(t, "Index entry")[0], message.readTuples(t, "Author entry")[0]
+	return fmt.Sprintf("\ntidemark put --tuple %s text\ntidemark put --tuple %s ''\ntidemark put --tuple %s '%s %s %s'\ntidemark put --tuple %s %s\n",
+		key, index, author, packHex(key), packHex(index), packHex(author),
+		message.readTuples(t, "Channel entry")[0], strings.TrimSuffix(author, ","+message.sequence))
+}
+
+// formatOperation returns the command that purges the spans in a row of the table of operations.
+func (message message) formatOperation(t *testing.T, title string) string {
+	return "\ntidemark delete-range --yes --tuple " + strings.Join(message.readTuples(t, title), " --tuple ") + "\n"
+}
+
+const listKeys = `
+list_keys() { tidemark scan --all --hex --output json | jq -r '.rows[]?.key'; }
+`
+
+// The channel "general" is purged after Bob's post, and Alice's post then has the same sequence and term.
+func TestProcedureErasesOnePerson(t *testing.T) {
+	t.Parallel()
+	purged := message{"12", "general", "bob", "1", "h1"}
+	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, listKeys+
+		purged.formatPost(t)+purged.formatOperation(t, "Purge a channel")+
+		"list_keys | wc -l # prints 1"+
+		message{"12", "general", "alice", "1", "h1"}.formatPost(t)+message{"13", "general", "bob", "1", "h1"}.formatPost(t)+
+		"list_keys | grep -v "+packHex(purged.readTuples(t, "Channel entry")[0])+" >expected"+
+		message{"12", "general", "bob", "2", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+
+		readProcedure(t, "data-modelling.md", "Erasing one person")[0]+`
+list_keys | diff expected -
+wc -l <expected # prints 8
+tidemark purge status erase-bob --output json | jq -r .state # prints erased`)
+}
+
+func TestProcedureOffboardsOneTenant(t *testing.T) {
+	t.Parallel()
+	offboarded := message{"12", "general", "bob", "1", "h1"}
+	runProcedure(t, nil, listKeys+
+		message{"123", "general", "bob", "1", "h1"}.formatPost(t)+"tidemark put --tuple settings,123,general,archived ''\nlist_keys >expected"+
+		offboarded.formatPost(t)+message{"12", "random", "alice", "1", "h2"}.formatPost(t)+"tidemark put --tuple settings,12,general,archived ''"+
+		offboarded.formatOperation(t, "Offboard a tenant")+`
+list_keys | diff expected -
+wc -l <expected # prints 5`)
+}
