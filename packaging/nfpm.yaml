@@ -7,6 +7,7 @@ maintainer: The Tidemark project
 description: Replicated key-value store with deterministic range deletes
 license: Apache-2.0
 depends: [passwd]
+recommends: [ca-certificates]
 contents:
   - {src: "${STAGE}/tidemark", dst: /usr/bin/tidemark, expand: true}
   - {src: "${STAGE}/completion/tidemark.bash", dst: /usr/share/bash-completion/completions/tidemark, expand: true}
