@@ -93,6 +93,9 @@ func (metrics *Registry) RecordRequest(operation Operation, failure *pb.Error, d
 		return
 	}
 	code := strings.ToLower(strings.TrimPrefix(failure.Code.String(), "ERROR_CODE_"))
+	if failure.IsRateLimited { // A limit that works as configured is no overload of the node.
+		code = "rate_limited"
+	}
 	metrics.failures.WithLabelValues(OperationNames[operation], code).Inc()
 }
 
