@@ -22,8 +22,9 @@ export class Seals {
   ) {}
 
   /** Returns the seal's name, which is unique by default, and a timestamp at or above every put in span. */
-  async create(span: Span, name?: string): Promise<{ name: string; timestamp: bigint }> {
-    return this.changeSeal(methods.createSeal, span, name === undefined ? {} : { name: checkText("name", name) });
+  async create(span: Span, ...names: [] | [name: string]): Promise<{ name: string; timestamp: bigint }> {
+    // A name of undefined is refused, because the caller could not remove that seal by its name.
+    return this.changeSeal(methods.createSeal, span, names.length === 0 ? {} : { name: checkText("name", names[0]) });
   }
 
   /** Ends the seal with that name within span. A key that has another seal stays sealed. */

@@ -198,6 +198,11 @@ test("a named batch of point deletes applies once", async () => {
   assert.deepEqual(await listKeys(db), keys);
 });
 
+test("a name of undefined seals nothing", async () => {
+  await assert.rejects(db.seals.create(span, undefined as never), { code: "INVALID_ARGUMENT", message: /^name / });
+  assert.deepEqual(await db.seals.list(span), []);
+});
+
 test("a seal across shards is listed whole", async () => {
   await db.seals.create(span, "closed");
   assert.deepEqual(await db.seals.list(span), [{ name: "closed", span }]);
