@@ -35,6 +35,8 @@ type scriptedCluster struct {
 	// silentNode answers no request for routes, and silentPollCount counts those on its stream.
 	silentNode, silentPollCount uint32
 	followerRefusalCount        int
+	// deposedNode knows of no leader and of no later term, and refuses every request on its stream.
+	deposedNode uint32
 	// writes holds the writes that reached script.
 	writes []*pb.WriteRequest
 }
@@ -149,6 +151,10 @@ func (node *scriptedNode) serve(request *pb.Request) *pb.Response {
 	defer cluster.mutex.Unlock()
 	if failure := request.Validate(); failure != nil {
 		return &pb.Response{Error: failure}
+	}
+	if node.id == cluster.deposedNode {
+		leaderless := []*pb.Route{{Shard: cluster.getRoutes()[0].Shard, Term: 1}}
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Routes: leaderless}}
 	}
 	if request.GetRoute != nil {
 		if node.id == cluster.silentNode {

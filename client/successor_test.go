@@ -55,6 +55,7 @@ func (cluster *recordingCluster) getRoute() *pb.Route {
 type recordingNode struct {
 	pb.UnimplementedKeyValueServer
 	pb.UnimplementedPurgesServer
+	pb.UnimplementedFeedServer
 	*recordingCluster
 	id uint32
 }
@@ -159,6 +160,7 @@ func (network *virtualNetwork) restartNodes(cluster *recordingCluster, nodes ...
 		server := grpc.NewServer(grpc.UnaryInterceptor(node.interceptCall))
 		pb.RegisterKeyValueServer(server, node)
 		pb.RegisterPurgesServer(server, node)
+		pb.RegisterFeedServer(server, node)
 		go func() { _ = server.Serve(listener) }()
 		network.t.Cleanup(server.Stop)
 		network.listeners.Store(formatNodeAddress(id), listener)

@@ -51,13 +51,11 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Remainder | Where |
 |---|---|
-| At `9c1759f`, seed 70038088 was the one failure of 40,000. With one node paused and one degraded during its splits, the directory's four running replicas ended unverified, and served no write for 10 s. The cause is unknown. | `replica/rejoin/` |
-| An outage of the directory stops the whole ledger. `backup verify` cannot detect the loss of a change file that no ledger segment has counted. | `backup/` |
 | A follower that is slower than the load [receives snapshots for ever](bugs/snapshot-needs-disk-space.md). | `store/snapshot/sender.go` |
 | Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bugs/kept-log-delays-erasure.md). | `store/scheduler` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bugs/recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bugs/erasure-late-after-outage.md). | `liveness/median_clock.go` |
-| A panic [loses the queued log records](bugs/blocked-standard-error.md). | `cli/log_writer.go` |
+| A panic [loses the queued log records](bugs/panic-loses-log-records.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](results-of-0.2.0.md#chaos-scenarios), and have not been measured since the fixes. | `chaos/` |
 
 ## Not covered

@@ -24,3 +24,4 @@ results are evicted early. [The decision](../state-memory-limits.md) has the opt
 A follower with less `--memory` than its leader has no say.
 
 **Tests:** `tombstone_limit_test.go` and `state_memory_test.go` in `internal/store`, and `state_memory_test.go` in `internal/simulation`.
+The expected failure `TestRecentResultsStayWithinTheirBudget` there shows the results of the last 30 s.

@@ -33,6 +33,6 @@ freed nothing within 30 s. Its four peers of 300 MiB were freed. From 60 GiB on,
 
 **Tests:** `TestReplicaMovesOffFullDisks`, `TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce`, `TestPurgeFreesASmallerDiskThatFilledFirst` and
 `TestShardSurvivesAPowerLossAfterAFollowerHasDiscardedItsOutdatedTables` in `internal/store`. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the first attempt.
-What is left has no test.
+The expected failure `TestPurgeFreesADiskThatOneShardNearlyFills` shows the shard that cannot be compacted. A slow follower has no test.
 
 **Cost:** A transfer keeps those write buffers in memory until it ends, even if they are flushed meanwhile. A replica that has discarded its tables must rejoin.

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+func TestConcurrentWritesLeaveADeposedLeader(t *testing.T) {
+	measureDelayAfterElection := func(callCount int) (delay time.Duration) {
+		runInVirtualTime(t, func(t *testing.T) {
+			cluster := startVirtualCluster(t, acknowledgeWrite)
+			client := cluster.dial(t, Options{})
+			require.NoError(t, <-startPut(t.Context(), client))
+			cluster.mutex.Lock()
+			cluster.deposedNode, cluster.leader = 1, 0
+			cluster.mutex.Unlock()
+			var results []<-chan error
+			for range callCount {
+				results = append(results, startPut(t.Context(), client))
+			}
+			time.Sleep(3 * time.Second)
+			cluster.electLeader(3)
+			electionTime := time.Now()
+			for _, result := range results {
+				if err := <-result; err != nil { // It has waited for its timeout.
+					require.ErrorIs(t, err, ErrUnavailable)
+				}
+			}
+			delay = time.Since(electionTime)
+		})
+		return delay
+	}
+	require.Less(t, measureDelayAfterElection(1), 2*time.Second)
+	assert.Less(knownbug.ExpectFailure(t, "client-stuck-on-deposed-leader"), measureDelayAfterElection(50), 2*time.Second)
+}
+
+// The node answers as it does when another caller's change commits between the check of the policy and this change.
+func TestRetentionChangeThatLosesARaceFailsItsPrecondition(t *testing.T) {
+	var attemptCount atomic.Uint64
+	client := startInterceptedNode(t, func(method string, stream grpc.ServerStream) error {
+		if method == pb.Purges_GetFence_FullMethodName {
+			return stream.SendMsg(&pb.Fence{Token: 1 + attemptCount.Load()})
+		} else if attemptCount.Add(1) == 1 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "stale")
+		}
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the span has another policy")
+	}).dial(t)
+	_, err := client.SetRetention(t.Context(), NewPrefixSpan([]byte("t/")), time.Hour, RetentionOptions{IfPolicyID: "policy"})
+	require.EqualValues(t, 2, attemptCount.Load())
+	assert.ErrorIs(knownbug.ExpectFailure(t, "policy-conflict-reported-unknown"), err, ErrPreconditionFailed)
+}
+
+// Watch resolves one timestamp, and then stays silent.
+func (node *recordingNode) Watch(_ *pb.WatchRequest, stream pb.Feed_WatchServer) error {
+	err := node.checkRecipient(stream.Context())
+	if err == nil {
+		err = stream.Send(&pb.WatchResponse{ResolvedTimestamp: testTimestamp, ClusterId: node.ancestry[len(node.ancestry)-1]})
+	}
+	if err == nil {
+		<-stream.Context().Done()
+	}
+	return err
+}
+
+func TestFeedEndsOnceARestoredClusterHasEveryAddress(t *testing.T) {
+	readUntilError := func(replacement *recordingCluster) (lastError error) {
+		runInVirtualTime(t, func(t *testing.T) {
+			network := newVirtualNetwork(t, newRecordingCluster(7))
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			for _, lastError = range network.dialClient(Options{}).Watch(ctx, NewPrefixSpan([]byte("a")), WatchOptions{}) {
+				if lastError == nil {
+					network.restartNodes(replacement, 1, 2, 3)
+				}
+			}
+		})
+		return lastError
+	}
+	require.ErrorIs(t, readUntilError(newRecordingCluster(7, 8)), ErrClusterReplaced)
+	assert.ErrorIs(knownbug.ExpectFailure(t, "feed-hangs-after-restore"), readUntilError(newRecordingCluster(8)), ErrClusterReplaced)
+}

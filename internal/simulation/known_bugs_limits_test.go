@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// putRowsUnderKey writes rowCount rows, whose keys extend that of keyIndex. The checker does not see them.
+func (scenario *scenario) putRowsUnderKey(keyIndex, rowCount, valueBytes int) {
+	write := new(pb.WriteRequest)
+	for index := range rowCount {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: fmt.Appendf(makeKey(keyIndex), "/%06d", index), Value: make([]byte, valueBytes)})
+	}
+	require.Nil(scenario.t, scenario.serveWrite(scenario.machines[0], write).Error)
+}
+
+func TestSizeLimitOfAPolicyIgnoresTheRowsOfAnInnerPolicy(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, nil)
+	scenario.limitPurgeSize(scenario.machines[0], 10<<10)
+	scenario.putRowsUnderKey(4, 100, 1<<10)
+	scenario.putKey(1, 1)
+	scenario.setRetention(4, 5, 0)
+	scenario.runFor(5 * time.Second)
+	failure := scenario.tryRetentionChange(&retentionChange{span: makeKeySpan(1, 9).GetKeySpan(), keep: time.Second})
+	assert.NoError(knownbug.ExpectFailure(t, "policy-limit-counts-exempt-rows"), scenario.requireNoOtherFailure(failure, "above the limit"))
+}
+
+func TestPutOutlastsTheDebtOfOnePageOfACount(t *testing.T) {
+	t.Parallel()
+	const rowsPerSecond, callTimeoutSeconds = 100, 30
+	scenario := startScenario(t, 1, nil)
+	gateway, span := scenario.machines[0], makeKeySpan(1, 3)
+	scenario.putRowsUnderKey(1, 3*rowsPerSecond*callTimeoutSeconds, 0)
+	scenario.setRateLimit(span, rowsPerSecond)
+	require.Nil(t, scenario.serveOnGateway(gateway, &pb.Request{Scan: &pb.ScanRequest{Span: span, CountOnly: true}}).Error)
+	scenario.runFor(callTimeoutSeconds * time.Second)
+	failure := scenario.serveWrite(gateway, scenario.makePut(2)).Error
+	assert.NoError(knownbug.ExpectFailure(t, "count-blocks-limited-tenant"), scenario.requireNoOtherFailure(failure, "rate limit"))
+}
+
+const smallResultBudgetBytes = 16 << 10
+
+func limitResultMemory(parameters *parameters) {
+	// Results may also use the budget of tombstones.
+	parameters.budgets.ResultBytes, parameters.budgets.TombstoneBytes = smallResultBudgetBytes, smallResultBudgetBytes
+}
+
+// makePutOfNewClient returns the first write of clientID.
+func (scenario *scenario) makePutOfNewClient(clientID uint64) *pb.Request {
+	id := &pb.RequestId{ClientId: clientID, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))}
+	return &pb.Request{Write: &pb.WriteRequest{Id: id, Mutations: []*pb.Mutation{{Key: makeKey(1)}}}}
+}
+
+// sendPutsOfNewClients sends one put for each of 2,000 client IDs. The cluster may refuse them.
+func (scenario *scenario) sendPutsOfNewClients(gateway *machine) {
+	for index := range uint64(2000) {
+		scenario.startCall(gateway, scenario.makePutOfNewClient(1000+index))
+		scenario.runFor(100 * time.Microsecond)
+	}
+	scenario.runFor(2 * time.Second)
+}
+
+func TestRetryGetsItsFirstResultAfterWritesOfOtherClients(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, limitResultMemory)
+	gateway, put := scenario.listVoters()[0], scenario.makePutOfNewClient(999)
+	first := scenario.serveOnGateway(gateway, put)
+	require.Nil(t, first.Error)
+	scenario.sendPutsOfNewClients(gateway)
+	scenario.runFor(time.Minute)
+	retry := scenario.serveOnGateway(gateway, put)
+	if assert.Nil(knownbug.ExpectFailure(t, "result-evicted-before-retry"), retry.Error) {
+		require.Equal(t, first.Write.CommitTimestamp, retry.Write.CommitTimestamp)
+	} else {
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, retry.Error.Code)
+	}
+}
+
+func TestRecentResultsStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, limitResultMemory)
+	gateway := scenario.listVoters()[0]
+	scenario.sendPutsOfNewClients(gateway)
+	assert.Less(knownbug.ExpectFailure(t, "known-tombstone-memory"), gateway.node.Store.GetStats().ResultBytes, int64(2*smallResultBudgetBytes))
+}
+
+func TestReadsThatWaitForAnUnresolvedKeyDelayNoOtherKey(t *testing.T) {
+	t.Parallel()
+	tryUnrelatedGet := func(valueBytes int) bool {
+		scenario := startScenario(t, 1, addSecondShard)
+		gateway := scenario.machines[2]
+		scenario.transferLeader(firstShard, scenario.machines[0])
+		scenario.transferLeader(firstShard+1, scenario.machines[1])
+		require.Nil(t, scenario.serveWrite(gateway, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(9), Value: make([]byte, valueBytes)}}}).Error)
+		require.True(t, scenario.hasRow(gateway, 9))
+
+		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+			return request.Command.GetOrder() != nil || request.GetDecision != nil
+		})
+		write := scenario.makePuts(1, 7)
+		write.HomePosition = 1
+		scenario.startCall(scenario.machines[0], &pb.Request{Write: write})
+		scenario.runFor(time.Second)
+		var blocked *startedCall
+		for range 64 {
+			blocked = scenario.startCall(gateway, newLatestGet(7))
+		}
+		require.False(t, scenario.endsWithin(blocked, 100*time.Millisecond))
+		unrelated := scenario.startCall(gateway, newLatestGet(9))
+		return scenario.endsWithin(unrelated, 500*time.Millisecond) && unrelated.response.Error == nil
+	}
+	require.True(t, tryUnrelatedGet(1<<10))
+	assert.True(knownbug.ExpectFailure(t, "blocked-reads-delay-healthy-keys"), tryUnrelatedGet(1<<20))
+}
+
+func TestGatewayDoesNotForwardABatchAboveTheOperationLimit(t *testing.T) {
+	t.Parallel()
+	const operationLimit = 1000
+	scenario := startScenario(t, 1, func(parameters *parameters) {
+		parameters.shardCount, parameters.budgets.CrossShardOperationCount = 2, operationLimit
+	})
+	scenario.transferLeader(firstShard, scenario.machines[0])
+	scenario.transferLeader(firstShard+1, scenario.machines[1])
+	write := scenario.makePuts(9)
+	for index := range 10 * operationLimit {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: fmt.Appendf(makeKey(1), "/%06d", index)})
+	}
+	largestMessageBytes := 0
+	scenario.world.SetFilter(func(_, _ identity.NodeID, _ transport.Channel, payload []byte) bool {
+		largestMessageBytes = max(largestMessageBytes, len(payload))
+		return true
+	})
+	require.ErrorContains(t, scenario.serveOnGateway(scenario.machines[2], &pb.Request{Write: write}).Error, "write smaller batches")
+	assert.Less(knownbug.ExpectFailure(t, "resent-batch-memory"), largestMessageBytes, write.SizeVT()/2)
+}

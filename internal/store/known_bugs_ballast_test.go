@@ -1,0 +1,70 @@
+package store
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// On ext4, root can use more blocks than the volume offers to others, and freed blocks refill that excess first.
+func TestNodeStartsAfterRootHasFilledTheReservedBlocks(t *testing.T) {
+	tryRestart := func(reservedBytes int64) error {
+		cluster := startTestCluster(t, 5)
+		cluster.put("key", "value")
+		cluster.world.RunFor(5 * time.Second)
+		node := cluster.listFollowers()[0]
+		node.kill()
+		cluster.writeFiller(node, 0)
+		node.fileSystem.SetCapacity(64<<20 - reservedBytes)
+		return cluster.tryStartNode(node)
+	}
+	require.NoError(t, tryRestart(0))
+	if err := tryRestart(48 << 20); !assert.NoError(knownbug.ExpectFailure(t, "ballast-lost-to-reserved-blocks"), err) {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+}
+
+func TestRestartsOnAFullDiskUseNoSpaceForGood(t *testing.T) {
+	cluster := startFullCluster(t, listAllNodes)
+	require.NotNil(t, cluster.writeUntilRefused(1000, func(key string) *pb.Request { return cluster.makeRangeDelete(keyspan.FromKey([]byte(key))) }))
+	node := cluster.listFollowers()[0]
+	measureSpaceAfterRestarts := func(restartCount int) uint64 {
+		for range restartCount {
+			node.kill()
+			cluster.startNode(node)
+			cluster.world.RunFor(5 * time.Second)
+		}
+		usage, err := node.fileSystem.GetDiskUsage("/data")
+		require.NoError(t, err)
+		return usage.AvailableBytes + usage.BallastBytes
+	}
+	initialBytes := measureSpaceAfterRestarts(0)
+	laterBytes := measureSpaceAfterRestarts(2)
+	assert.GreaterOrEqual(knownbug.ExpectFailure(t, "restarts-exhaust-ballast"), measureSpaceAfterRestarts(20), laterBytes-(initialBytes-laterBytes))
+}
+
+func TestPurgeFreesADiskThatOneShardNearlyFills(t *testing.T) {
+	isFreed := func(capacityPercent int) bool {
+		cluster := startClusterWithHistory(t, 20*time.Second)
+		node := cluster.listFollowers()[0]
+		rowCount := cluster.putTenantRows(1000)
+		cluster.requestCheckpoints()
+		cluster.world.RunFor(2 * time.Minute)
+		tableBytes := node.getFileBytes(".table")
+		require.Positive(t, tableBytes)
+		require.NoError(t, node.fileSystem.ResizeBallast("/data", 0))
+		node.fileSystem.SetCapacity(int64(node.getFileBytes("") * capacityPercent / 100))
+		cluster.deleteTenants(2, rowCount, true)
+		cluster.world.RunFor(3 * time.Minute)
+		return node.getFileBytes(".table") < tableBytes*3/4
+	}
+	require.True(t, isFreed(300))
+	assert.True(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), isFreed(120))
+}

@@ -1,0 +1,15 @@
+# A voter that reaches no other voter of a shard uses no relay
+
+State: open
+
+**Found by:** a model tester of the siblings of earlier bugs.
+
+**How it showed:** A node led one shard and followed the next, whose other voters it could not reach. Every write across both was aborted for the 91 s
+of the test, while `status` reported the cluster as available.
+
+**Cause:** `Router.IsCutOffFrom` needs a failed request to every voter. The node is a voter itself and never fails, so the coordinator picks no relay
+outside the shard.
+
+**Fix:** None was tried. The check should leave the node out, and the relay is also needed while the node's own replica knows no leader.
+
+**Test:** The expected failure `TestVoterThatIsCutOffFromTheOtherVotersUsesARelay` in `internal/simulation`.
