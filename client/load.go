@@ -36,6 +36,8 @@ type LoadOptions struct {
 	AllowsLostDeletes bool
 	// UndonePurgeIDs are purges that remove none of the rows. MarkPurgeUndone must have marked each.
 	UndonePurgeIDs []string
+	// IsDryRun returns the results or the refusal, but stores no row, and needs no marks. It needs cluster version 4.
+	IsDryRun bool
 }
 
 // LoadResult describes a successful Load.
@@ -64,9 +66,13 @@ type loadChunk struct {
 // point deletes after AsOf, and ErrPreconditionFailed if such receipts have expired or FillsAbsentKeys has met a deletion.
 func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions) (LoadResult, error) {
 	ctx = client.BindContext(ctx)
+	if err := client.checkDryRun(ctx, options.IsDryRun); err != nil {
+		return LoadResult{}, err
+	}
 	template := &pb.LoadRequest{
 		AsOf: uint64(options.AsOf), DefaultOrigin: uint64(options.DefaultOrigin), FillsAbsentKeys: options.FillsAbsentKeys,
 		OmitsCoveredRows: options.OmitsCoveredRows, AllowLostDeletes: options.AllowsLostDeletes, UndonePurgeIds: options.UndonePurgeIDs,
+		IsDryRun: options.IsDryRun,
 	}
 	result := LoadResult{Results: slices.Repeat([]pb.LoadResult{pb.LoadResult_LOAD_RESULT_SUPERSEDED}, len(rows))}
 	messages := make([]pb.Row, len(rows))

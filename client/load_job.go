@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // LoadJobOptions configures CreateLoadJob.
@@ -39,14 +40,45 @@ func (client *Client) EndLoadJob(ctx context.Context, name string) (*pb.LoadJob,
 	return callLoads(ctx, client, pb.LoadsClient.EndLoadJob, &pb.EndLoadJobRequest{Name: name})
 }
 
+// UndoOptions configures MarkPurgeUndoneWithOptions.
+type UndoOptions struct {
+	// PolicyID is that of the retention policy which made the purge. It is required for the policy's latest erased receipt
+	// of a span, because a load that exempts it also returns the rows of the earlier ones.
+	PolicyID string
+	// IsDryRun returns the result or the refusal, but marks nothing. It needs cluster version 4.
+	IsDryRun bool
+}
+
 // MarkPurgeUndone gives a receipt the final state undone, which lets loads exempt the purge. It loads no row.
 // It returns purgeID, and the IDs of the undone purges that overlap it and did not commit before it.
 func (client *Client) MarkPurgeUndone(ctx context.Context, purgeID string) (undonePurgeIDs []string, _ error) {
-	response, err := callLoads(ctx, client, pb.LoadsClient.MarkPurgeUndone, &pb.MarkPurgeUndoneRequest{PurgeId: purgeID})
+	return client.MarkPurgeUndoneWithOptions(ctx, purgeID, UndoOptions{})
+}
+
+// MarkPurgeUndoneWithOptions is MarkPurgeUndone with options.
+func (client *Client) MarkPurgeUndoneWithOptions(ctx context.Context, purgeID string, options UndoOptions) (undonePurgeIDs []string, _ error) {
+	if err := client.checkDryRun(ctx, options.IsDryRun); err != nil {
+		return nil, err
+	}
+	request := &pb.MarkPurgeUndoneRequest{PurgeId: purgeID, PolicyId: options.PolicyID, IsDryRun: options.IsDryRun}
+	response, err := callLoads(ctx, client, pb.LoadsClient.MarkPurgeUndone, request)
 	if response == nil && err == nil {
 		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "no receipt has the ID %q", purgeID)
 	}
 	return response.GetUndonePurgeIds(), err
+}
+
+// checkDryRun refuses a dry run that a node of an earlier release would carry out.
+func (client *Client) checkDryRun(ctx context.Context, isDryRun bool) error {
+	if !isDryRun {
+		return nil
+	}
+	routes, err := client.GetRoutes(ctx)
+	if err == nil && !version.UndoChecks.IsEnabled(routes.ClusterVersion) {
+		return newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a dry run needs cluster version %d, but the cluster has %d",
+			version.UndoChecks, routes.ClusterVersion)
+	}
+	return err
 }
 
 // callLoads is callService for the service Loads.

@@ -23,6 +23,15 @@ func (restore *Restore) DescribeProgress() string {
 	return text
 }
 
+// GetLowestTimestamp returns the earliest time at which a key is restored.
+func (restore *Restore) GetLowestTimestamp() uint64 {
+	lowest := restore.GetSource().GetTimestamp()
+	for _, stale := range restore.GetStaleSpans() {
+		lowest = min(lowest, stale.Timestamp)
+	}
+	return lowest
+}
+
 // GetAge returns the time from the newest restorable timestamp until now. Without one, it counts from the attachment.
 func (status *BackupStatus) GetAge(now uint64) time.Duration {
 	if status.GetRepository() == nil {

@@ -67,7 +67,14 @@ func (request *LoadRequest) CopyWithRows(rows []*Row) *LoadRequest {
 	return &LoadRequest{
 		Rows: rows, AsOf: request.AsOf, DefaultOrigin: request.DefaultOrigin, FillsAbsentKeys: request.FillsAbsentKeys,
 		AllowLostDeletes: request.AllowLostDeletes, UndonePurgeIds: request.UndonePurgeIds, OmitsCoveredRows: request.OmitsCoveredRows,
+		IsDryRun: request.IsDryRun,
 	}
+}
+
+// NewRunningPolicyError refuses the undo of a purge whose retention policy is current.
+func NewRunningPolicyError(purgeID, policyID string) *Error {
+	return NewInvalidError("the current retention policy %s has made purge %s, and would remove its rows again; "+
+		"undo the policy by its ID, which stops it, or change the policy first", policyID, purgeID)
 }
 
 // ListKeys returns the key of each row.

@@ -59,7 +59,7 @@ func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done fu
 	})
 }
 
-// WaitForRoles succeeds once no request that the current roles forbid can still read or commit a row.
+// WaitForRoles succeeds once no request that the current roles forbid can still read or commit a row, or mark a purge undone.
 // That needs a quorum of the directory and of every shard, but no particular node.
 func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 	gate.syncRoles(func(failure *pb.Error) {
@@ -67,6 +67,12 @@ func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 			done(failure)
 			return
 		}
-		gate.options.Coordinator.LogRequestPolicy(&shardpb.RequestPolicy{RolesVersion: gate.current.Load().version}, done)
+		gate.options.Coordinator.LogRequestPolicy(&shardpb.RequestPolicy{RolesVersion: gate.current.Load().version}, func(failure *pb.Error) {
+			if failure != nil {
+				done(failure)
+			} else {
+				gate.invalidateSystemFences(done)
+			}
+		})
 	})
 }

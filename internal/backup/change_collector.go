@@ -108,7 +108,7 @@ func (collector *changeCollector) addChanges(segment *backuppb.Segment, minTimes
 
 func (collector *changeCollector) addReceipt(segment *backuppb.Segment, added *shardpb.Receipt, claim []byte) {
 	purgeID := added.GetPurgeID()
-	if state := collector.Directory.GetRecoveries().GetPurgeState(added.ToPurge()); state != 0 && collector.ledger.GetMarkedState(purgeID) == 0 {
+	if state := collector.getRecoveredState(added.ToPurge()); state != 0 && collector.ledger.GetMarkedState(purgeID) == 0 {
 		segment.Marks = slices.Insert(segment.Marks, 0, &backuppb.PurgeMark{PurgeId: purgeID, State: state})
 	}
 	segment.Receipts = append(segment.Receipts, &backuppb.LedgerReceipt{Receipt: added, Claim: claim})

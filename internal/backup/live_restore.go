@@ -10,155 +10,235 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/rowblock"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // livePageCount limits the rows of one RestoreSpan, in units of Tuning.PageBytes.
 const livePageCount = 64
 
+// liveRestore is one call of RestoreSpan.
+type liveRestore struct {
+	*task
+	user    string
+	request *pb.RestoreSpanRequest
+	// selected is the request's source, validated.
+	selected *pb.RestoreSource
+	source   *source
+	// part has the first keys that remain.
+	part     *backuppb.RestorePart
+	response *pb.RestoreSpanResponse
+}
+
 // RestoreSpan loads the first rows of a span for user, as of the time at which the repository has them.
-func (service *Service) RestoreSpan(user string, request *pb.RestoreSpanRequest, done func(*pb.RestoreSpanResponse, *pb.Error)) {
+// fence, unless it is nil, is the precondition of its marks.
+func (service *Service) RestoreSpan(user string, fence *pb.Precondition, request *pb.RestoreSpanRequest,
+	done func(*pb.RestoreSpanResponse, *pb.Error),
+) {
 	serveCall(service, done, func(task *task) (*pb.RestoreSpanResponse, error) {
-		selected, err := task.validateLiveRestore(request)
-		if err != nil {
-			return nil, err
+		live := &liveRestore{task: task, user: user, request: request, response: newSpanResponse()}
+		var err error
+		if len(request.ResumeKey) == 0 {
+			err = runInOrder(live.validateRequest, live.planFirstPage, func() error { return live.markUndone(fence) })
+		} else {
+			err = runInOrder(live.validateRequest, live.planLaterPage)
 		}
-		source, described, plan, err := task.planLiveRestore(selected, request.ResumeKey)
-		response := &pb.RestoreSpanResponse{Restore: described, ResultCounts: make([]uint64, len(pb.LoadResult_name))}
-		if err == nil && len(request.ResumeKey) == 0 && len(selected.UndonePurges) > 0 && !request.AllowLostDeletes {
-			err = task.checkWithinHistory(selected.Span.GetKeySpan(), plan.Timestamp)
+		switch {
+		case err != nil:
+		case request.IsDryRun:
+			err = live.checkRows(live.response)
+		default:
+			err = live.loadPart(live.response, func(chunk *pb.LoadRequest) (bool, error) {
+				return false, live.loadRows(chunk, []keyspan.Span{{}}, live.response)
+			})
 		}
-		if err == nil && !request.IsDryRun && len(request.ResumeKey) == 0 {
-			err = task.markUndone(described.Source.UndonePurges)
-		}
-		if err != nil || request.IsDryRun {
-			return response, err
-		}
-		load := &pb.LoadRequest{AsOf: plan.Parts[0].Timestamp, AllowLostDeletes: request.AllowLostDeletes}
-		response.ResumeKey, err = task.loadPart(source.Repository, plan.Parts[0], load, user, response)
-		if !selected.Span.GetKeySpan().EndsAfter(response.ResumeKey) {
-			response.ResumeKey = nil
-		}
-		return response, err
+		return live.response, err
 	})
 }
 
-func (task *task) validateLiveRestore(request *pb.RestoreSpanRequest) (*pb.RestoreSource, error) {
-	selected, err := task.validateSource(request.Source)
-	isPolicyID := func(reference string) bool {
-		_, isValid := pb.ParsePolicyID(reference)
-		return isValid
-	}
-	switch status := task.attachment.GetStatus(); {
+func newSpanResponse() *pb.RestoreSpanResponse {
+	return &pb.RestoreSpanResponse{ResultCounts: make([]uint64, len(pb.LoadResult_name))}
+}
+
+func (live *liveRestore) validateRequest() (err error) {
+	live.selected, err = live.validateSource(live.request.Source)
+	switch status, selected, resumeKey := live.attachment.GetStatus(), live.selected, live.request.ResumeKey; {
 	case err != nil:
-		return nil, err
-	case selected.Span == nil || len(request.ResumeKey) > 0 && !selected.Span.GetKeySpan().ContainsKey(request.ResumeKey):
-		return nil, pb.NewInvalidError("source.span is unset, or does not contain resume_key")
+		return err
+	case selected.Span == nil || len(resumeKey) > 0 && !selected.Span.GetKeySpan().ContainsKey(resumeKey):
+		return pb.NewInvalidError("source.span is unset, or does not contain resume_key")
 	case status.GetRepository().GetUrl() != selected.Url || status.IsFenced:
-		return nil, pb.NewInvalidError("only the writer of %s knows the deletions that a live restore must apply", selected.Url)
-	case slices.ContainsFunc(selected.UndonePurges, isPolicyID):
-		return nil, pb.NewInvalidError("undone_purges has a policy's ID; for a live restore, stop the policy and name its purges")
-	}
-	return selected, nil
-}
-
-func (task *task) planLiveRestore(selected *pb.RestoreSource, resumeKey []byte) (_ *source, _ *pb.Restore, plan *repository.Plan, err error) {
-	remaining, isFirstPage := proto.CloneOf(selected), len(resumeKey) == 0
-	if !isFirstPage {
-		remaining.Span, remaining.UndonePurges = pb.NewSpan(keyspan.Span{Start: resumeKey, End: selected.Span.End}), nil
-	} else if len(selected.UndonePurges) > 0 { // The ledger resolves them.
-		err = runInOrder(func() error { return task.awaitCall(task.Coordinator.WaitForReceipts) }, task.syncLedger)
-	}
-	var loaded *source
-	var described *pb.Restore
-	makePlan := func(mustLoad bool) (err error) {
-		loaded, err = task.loadSharedSource(selected.Url, mustLoad)
-		if err != nil {
-			return err
-		}
-		return task.runBlocking(func() (err error) {
-			described, plan, err = loaded.planRestore(remaining)
-			return err
-		})
-	}
-	if err == nil {
-		err = makePlan(isFirstPage)
-	}
-	if !isFirstPage && (isPermanent(err) || len(described.GetStaleSpans()) > 0) { // The shared source may precede the first page.
-		err = makePlan(true)
-	}
-	if err == nil && !isFirstPage {
-		described.Source = selected
-	}
-	return loaded, described, plan, err
-}
-
-// checkWithinHistory refuses a timestamp at which the loads would fail, before their purges are marked irreversibly.
-func (task *task) checkWithinHistory(span keyspan.Span, timestamp uint64) error {
-	var held []keyspan.Span
-	for _, hold := range task.Purges.Holds.ListHolds() {
-		if hold.Timestamp <= timestamp {
-			held = append(held, hold.Span.GetKeySpan())
-		}
-	}
-	history := task.Purges.Holds.GetRetention().History
-	if hlc.Timestamp(timestamp).Add(history) < task.Clock.GetPhysicalTime() && len(subtractSpans([]keyspan.Span{span}, keyspan.Merge(held))) > 0 {
-		return pb.NewInvalidError("timestamp %d is older than the history of %v, so rows that point deletes have removed since may return; "+
-			"--allow-lost-deletes accepts that", timestamp, history)
+		return pb.NewInvalidError("only the writer of %s knows the deletions that a live restore must apply", selected.Url)
 	}
 	return nil
 }
 
-func (task *task) markUndone(purgeIDs []string) error {
-	var marks []receipt.Mark
-	for _, purgeID := range purgeIDs {
-		marks = append(marks, receipt.Mark{PurgeID: purgeID, State: pb.PurgeState_PURGE_STATE_UNDONE})
-	}
-	return task.storeMarks(marks) // A load waits until the ledger has them.
+// planPage sets part and response.Restore from source.
+func (live *liveRestore) planPage(remaining *pb.RestoreSource) error {
+	return live.runBlocking(func() error {
+		described, plan, err := live.source.planRestore(remaining)
+		if err == nil {
+			live.response.Restore, live.part = described, plan.Parts[0]
+		}
+		return err
+	})
 }
 
-// loadPart loads the first rows of part, exempting every undone purge, and returns the end of their keys.
-func (task *task) loadPart(opened *repository.Repository, part *backuppb.RestorePart, load *pb.LoadRequest, user string,
-	results *pb.RestoreSpanResponse,
-) (end []byte, err error) {
-	load.UndonePurgeIds, err = awaitResult(task, func(done func([]string, *pb.Error)) {
-		task.Purges.Receipts.ListUndoneIDs(getPartSpan(part), hlc.Timestamp(part.Timestamp), done)
-	})
-	var reader *repository.RowReader
-	err = cmp.Or(err, task.runBlocking(func() (err error) {
-		reader, err = opened.OpenRows(repository.RowQuery{Part: part, MaxChangeBytes: changePageCount * task.Tuning.PageBytes})
+func (live *liveRestore) planFirstPage() (err error) {
+	selected := live.selected
+	if len(selected.UndonePurges) > 0 { // The ledger resolves them.
+		err = runInOrder(func() error { return live.awaitCall(live.Coordinator.WaitForReceipts) }, live.syncLedger)
+	}
+	if err == nil {
+		live.source, err = live.loadSharedSource(selected.Url, true)
+	}
+	// Without change files, only the time of a base can be restored.
+	if err == nil && len(selected.UndonePurges) > 0 && selected.Timestamp == 0 && live.source.State.Summary.Schedule.GetEverySeconds() > 0 {
+		err = live.runBlocking(func() (err error) {
+			selected.Timestamp, err = live.source.findTimestampBefore(selected.UndonePurges, selected.Span.GetKeySpan())
+			return err
+		})
+	}
+	if err != nil {
 		return err
-	}))
-	var records []byte
-	for pageCount := 0; pageCount < livePageCount && err == nil; pageCount++ {
+	}
+	return runInOrder(func() error { return live.planPage(selected) }, live.resolvePurges)
+}
+
+// resolvePurges leaves only purge IDs in the response's source, which are what a load takes.
+func (live *liveRestore) resolvePurges() error {
+	var later laterPurges
+	described := live.response.Restore
+	err := live.runBlocking(func() (err error) {
+		later, err = live.source.resolvePurges(described)
+		return err
+	})
+	if err != nil {
+		return err
+	} else if len(later.named) > pb.MaxUndonePurgeCount {
+		return pb.NewInvalidError("undone_purges names %d purges, above the limit of %d", len(later.named), pb.MaxUndonePurgeCount)
+	}
+	var stoppedIDs []string
+	if live.request.IsDryRun { // The caller stops the named policies next.
+		stoppedIDs = described.Source.UndonePurges
+	}
+	described.Source.UndonePurges, live.response.UnnamedPurgeIds = nil, later.listFirstUnnamedIDs()
+	var policySpans []*pb.Span
+	for _, receipt := range later.named {
+		described.Source.UndonePurges = append(described.Source.UndonePurges, receipt.GetPurgeID())
+		if receipt.PolicyId != "" {
+			policySpans = append(policySpans, receipt.Spans...)
+		}
+	}
+	if len(policySpans) == 0 {
+		return nil
+	}
+	current, err := live.listPolicies(shardpb.GetHull(shardpb.MergeSpans(policySpans)).Intersect(live.selected.Span.GetKeySpan()))
+	return cmp.Or(err, later.checkStoppedPolicies(current, stoppedIDs))
+}
+
+func (live *liveRestore) planLaterPage() error {
+	remaining := proto.CloneOf(live.selected)
+	remaining.Span = pb.NewSpan(keyspan.Span{Start: live.request.ResumeKey, End: live.selected.Span.End})
+	makePlan := func(mustLoad bool) (err error) {
+		live.source, err = live.loadSharedSource(remaining.Url, mustLoad)
+		if err != nil {
+			return err
+		}
+		return live.planPage(remaining)
+	}
+	err := makePlan(false)
+	if isPermanent(err) || len(live.response.Restore.GetStaleSpans()) > 0 { // The shared source may precede the first page.
+		err = makePlan(true)
+	}
+	if err == nil {
+		live.response.Restore.Source = live.selected
+	}
+	return err
+}
+
+// markUndone marks the named purges, unless the first loads would be refused. A load waits until the ledger has the marks.
+func (live *liveRestore) markUndone(fence *pb.Precondition) error {
+	purgeIDs := live.response.Restore.Source.UndonePurges
+	if live.request.IsDryRun || len(purgeIDs) == 0 {
+		return nil
+	}
+	return runInOrder(func() error { return live.checkRows(newSpanResponse()) }, func() error {
+		return live.awaitCall(func(done func(*pb.Error)) { live.Purges.Receipts.WriteUndoneMarks(purgeIDs, fence, done) })
+	})
+}
+
+// checkRows makes dry runs of the loads, until a named purge covers a row that is not sealed. It counts the covered rows.
+func (live *liveRestore) checkRows(results *pb.RestoreSpanResponse) error {
+	purgeIDs := live.response.Restore.Source.UndonePurges
+	if len(purgeIDs) == 0 || !version.UndoChecks.IsEnabled(live.Directory.GetClusterVersion()) {
+		return nil
+	}
+	receipts, err := awaitResult(live.task, func(done func([]*shardpb.Receipt, *pb.Error)) { live.Purges.Receipts.FindReceipts(purgeIDs, done) })
+	if err != nil {
+		return err
+	}
+	var covered []keyspan.Span
+	for _, receipt := range receipts {
+		covered = append(covered, pb.ConvertSpans(receipt.ToPurge().ListCoveredSpans())...)
+	}
+	covered = keyspan.Merge(covered)
+	return live.loadPart(results, func(chunk *pb.LoadRequest) (bool, error) {
+		chunk.IsDryRun = true
+		err := live.loadRows(chunk, covered, results)
+		return slices.Max(results.ResultCounts[:pb.LoadResult_LOAD_RESULT_SEALED]) > 0, err
+	})
+}
+
+// loadPart passes the first rows of part to loadChunk, until that returns isLast. It sets results.ResumeKey to the end of their keys.
+func (live *liveRestore) loadPart(results *pb.RestoreSpanResponse, loadChunk func(*pb.LoadRequest) (isLast bool, _ error)) error {
+	load := &pb.LoadRequest{
+		AsOf: live.part.Timestamp, AllowLostDeletes: live.request.AllowLostDeletes, UndonePurgeIds: live.response.Restore.Source.UndonePurges,
+	}
+	pageBytes := live.Tuning.PageBytes
+	var reader *repository.RowReader
+	err := live.runBlocking(func() (err error) {
+		reader, err = live.source.OpenRows(repository.RowQuery{Part: live.part, MaxChangeBytes: changePageCount * pageBytes})
+		return err
+	})
+	var records, end []byte
+	for pageCount, isLast := 0, false; pageCount < livePageCount && !isLast && err == nil; pageCount++ {
 		var rows []*pb.Row
-		err = task.runBlocking(func() (err error) {
+		err = live.runBlocking(func() (err error) {
 			if len(records) == 0 {
-				records, err = reader.ReadRecords(task.Tuning.PageBytes)
+				records, err = reader.ReadRecords(pageBytes)
 			}
 			var block []byte
-			block, records = rowblock.CutRecords(records, 2*task.Tuning.PageBytes, pb.MaxLoadRowCount)
+			block, records = rowblock.CutRecords(records, 2*pageBytes, pb.MaxLoadRowCount)
 			return cmp.Or(err, rowblock.VisitRecords(block, func(record *rowblock.Record) {
 				rows = append(rows, &pb.Row{Key: record.Key, Value: record.Value, Timestamp: uint64(record.Origin)})
 			}))
 		})
 		if err != nil || len(rows) == 0 {
-			return reader.Span.End, err
+			end = reader.Span.End
+			break
 		}
-		end, err = keyspan.GetSuccessor(rows[len(rows)-1].Key), task.loadRows(load.CopyWithRows(rows), user, results)
+		end = keyspan.GetSuccessor(rows[len(rows)-1].Key)
+		isLast, err = loadChunk(load.CopyWithRows(rows))
 	}
-	return end, err
+	if live.selected.Span.GetKeySpan().EndsAfter(end) {
+		results.ResumeKey = end
+	}
+	return err
 }
 
-func (task *task) loadRows(chunk *pb.LoadRequest, user string, results *pb.RestoreSpanResponse) error {
+// loadRows adds the rows of chunk that lie in counted to results.
+func (live *liveRestore) loadRows(chunk *pb.LoadRequest, counted []keyspan.Span, results *pb.RestoreSpanResponse) error {
 	if failure := chunk.Validate(); failure != nil {
 		return failure
 	}
-	response, err := awaitResult(task, func(done func(*pb.LoadResponse, *pb.Error)) { task.Coordinator.LoadRows(chunk, user, done) })
+	response, err := awaitResult(live.task, func(done func(*pb.LoadResponse, *pb.Error)) { live.Coordinator.LoadRows(chunk, live.user, done) })
 	for index, result := range response.GetResults() {
+		if len(findOverlapping(counted, getOwnSpan, keyspan.FromKey(chunk.Rows[index].Key))) == 0 {
+			continue
+		}
 		results.ResultCounts[result]++
 		if result == pb.LoadResult_LOAD_RESULT_SEALED && results.SealedKey == nil {
 			results.SealedKey = bytes.Clone(chunk.Rows[index].Key)

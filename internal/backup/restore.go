@@ -93,7 +93,10 @@ func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backupp
 	record := &backuppb.RestoreRecord{ClusterId: uint64(task.ClusterID), RepositoryId: source.GetID(), Request: proto.CloneOf(request)}
 	err = task.runBlocking(func() (err error) {
 		record.Restore, _, err = source.planRestore(request.Source)
-		return err
+		if err != nil {
+			return err
+		}
+		return source.resolveClusterUndo(record.Restore)
 	})
 	if err != nil {
 		return nil, err

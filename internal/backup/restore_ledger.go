@@ -111,7 +111,8 @@ func (task *task) readMarks() (map[string]pb.PurgeState, error) {
 func (step *restoreStep) newWorkRequest() *backuppb.WorkRequest {
 	record, selected := step.record, step.record.Restore.Source
 	return &backuppb.WorkRequest{Url: selected.Url, RepositoryId: record.RepositoryId, Record: &backuppb.RestoreRecord{
-		Id: record.Id, LedgerSequence: record.LedgerSequence, Timestamp: record.Timestamp, Restore: &pb.Restore{Source: selected},
+		Id: record.Id, LedgerSequence: record.LedgerSequence, Timestamp: record.Timestamp,
+		Restore: &pb.Restore{Source: selected, StaleSpans: record.Restore.StaleSpans},
 	}}
 }
 
@@ -164,10 +165,8 @@ func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *ba
 			if states[purge.Id] != pb.PurgeState_PURGE_STATE_GIVEN_UP && (purge.CommitTimestamp > uint64(expiredThrough) || purge.IsHeldBy(holds)) {
 				claims[purge.Id] = next.Claim
 			}
-			if slices.Contains(selected.UndonePurges, purge.Id) || slices.Contains(selected.UndonePurges, purge.PolicyId) {
-				if purge.PolicyId == "" || purge.CommitTimestamp > selected.Timestamp {
-					marks = append(marks, receipt.Mark{PurgeID: purge.Id, State: pb.PurgeState_PURGE_STATE_UNDONE})
-				}
+			if isPurgeNamed(selected, next.Receipt) && isLaterPurge(record.Restore, purge) {
+				marks = append(marks, receipt.Mark{PurgeID: purge.Id, State: pb.PurgeState_PURGE_STATE_UNDONE})
 			}
 		}
 		if err == nil {

@@ -43,18 +43,14 @@ func (task *task) openPart(opened *repository.Repository, request *backuppb.Work
 	query := repository.RowQuery{
 		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: changePageCount * task.Tuning.PageBytes,
 	}
-	states, err := task.readMarks()
-	if err != nil {
-		return nil, err
-	}
 	addReceipt := func(receipt *shardpb.Receipt) {
 		restorer.requestIDs[hlc.Timestamp(receipt.CommitTimestamp)] = shardpb.ConvertRequestID(receipt.Id)
-		if receipt.CommitTimestamp > part.Timestamp && states[receipt.GetPurgeID()] != pb.PurgeState_PURGE_STATE_UNDONE {
+		if receipt.CommitTimestamp > part.Timestamp && !isPurgeNamed(request.Record.Restore.Source, receipt) {
 			query.Purges = appendTombstones(query.Purges, receipt, getPartSpan(part))
 		}
 	}
 	after := hlc.Timestamp(min(part.Timestamp, cmp.Or(request.HoldTimestamp, part.Timestamp)))
-	err = task.awaitCall(func(done func(*pb.Error)) {
+	err := task.awaitCall(func(done func(*pb.Error)) {
 		task.Purges.Receipts.VisitOverlappingParts(getPartSpan(part), after, addReceipt, done)
 	})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // source is a repository as a reader has loaded it.
@@ -72,7 +71,7 @@ func (task *task) validateSource(selected *pb.RestoreSource) (_ *pb.RestoreSourc
 	return selected, err
 }
 
-// planRestore blocks. It describes the restore of selected, with its timestamp and its purges resolved.
+// planRestore blocks. It describes the restore of selected, with its timestamp resolved.
 func (source *source) planRestore(selected *pb.RestoreSource) (*pb.Restore, *repository.Plan, error) {
 	if source.damage != nil && selected.Timestamp == 0 && !selected.AllowStale {
 		return nil, nil, pb.NewInvalidError("%s: %v; choose an earlier time with --at, or use --allow-stale", source.url, source.damage)
@@ -85,45 +84,12 @@ func (source *source) planRestore(selected *pb.RestoreSource) (*pb.Restore, *rep
 		Source: proto.CloneOf(selected), LedgerTimestamp: source.State.Summary.LedgerTimestamp, WriterClusterId: plan.WriterID,
 		StaleSpans: limitStaleSpans(plan.StaleSpans),
 	}
-	lowest, isCounted := plan.Timestamp, map[*backuppb.Run]bool{}
+	isCounted := map[*backuppb.Run]bool{}
 	for _, part := range plan.Parts {
-		lowest = min(lowest, part.Timestamp)
 		if !isCounted[part.Base] {
 			restore.BaseRowBytes, isCounted[part.Base] = restore.BaseRowBytes+part.Base.RowBytes, true
 		}
 	}
 	restore.Source.Timestamp = plan.Timestamp
-	return restore, plan, source.resolvePurges(restore.Source.UndonePurges, selected.Span, lowest)
-}
-
-// resolvePurges replaces each name in references by an ID. Each reference needs a purge in span that commits above timestamp.
-func (source *source) resolvePurges(references []string, span *pb.Span, timestamp uint64) error {
-	if len(references) == 0 {
-		return nil
-	}
-	receipts := map[string]*shardpb.Receipt{}
-	for _, reference := range references {
-		receipts[reference] = nil
-	}
-	err := source.VisitReceipts(timestamp, func(next *backuppb.LedgerReceipt) {
-		for _, reference := range []string{next.Receipt.GetPurgeID(), next.Receipt.Name, next.Receipt.PolicyId} {
-			if _, isNamed := receipts[reference]; isNamed && reference != "" {
-				receipts[reference] = next.Receipt
-			}
-		}
-	})
-	for index, reference := range references {
-		switch found := receipts[reference]; {
-		case err != nil:
-		case found == nil:
-			return pb.NewInvalidError("the ledger has no purge %.200q that committed after timestamp %d; --at must precede a purge to undo it",
-				reference, timestamp)
-		case found.PolicyId == reference:
-		case span != nil && len(appendTombstones(nil, found, span.GetKeySpan())) == 0:
-			return pb.NewInvalidError("purge %.200q covers no key of the span to restore", reference)
-		default:
-			references[index] = found.GetPurgeID()
-		}
-	}
-	return addURL(source.url, err)
+	return restore, plan, nil
 }

@@ -85,7 +85,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 	var marks []*backuppb.PurgeMark
 	for _, next := range recent {
 		purge := next.Receipt.ToPurge()
-		state := task.Directory.GetRecoveries().GetPurgeState(purge)
+		state := task.getRecoveredState(purge)
 		if purge.CommitTimestamp > plans[0].StartTimestamp { // The predecessor has continued without the members.
 			state = pb.PurgeState_PURGE_STATE_GIVEN_UP
 		}

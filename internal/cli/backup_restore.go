@@ -2,16 +2,13 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
-	"github.com/wilvane/tidemark/internal/cli/importer"
 )
 
 // restoreCommand holds the flags of "backup restore".
@@ -29,8 +26,10 @@ func newBackupRestoreCommand(app *app) *cobra.Command {
 	command.Long += "\n\n" + spanHelp
 	flags := command.Flags()
 	restore.spans.addTo(command)
-	flags.Var((*timestampFlag)(&restore.source.Timestamp), "at", "the time to restore; by default the newest at which all keys are covered")
+	flags.Var((*timestampFlag)(&restore.source.Timestamp), "at",
+		"the time to restore; by default the newest at which all keys are covered, or with --live just before the purge of --undo")
 	flags.StringArrayVar(&restore.source.UndonePurges, "undo", nil, "restore the rows of this later `purge` or retention policy, and mark it undone")
+	flags.BoolVar(&restore.source.ApplyUndone, "apply-undone", false, "leave out the rows of the later purges that are undone, unless --undo names them")
 	flags.BoolVar(&restore.source.AllowStale, "allow-stale", false, "restore a span that is not covered at that time at its newest earlier one")
 	flags.BoolVar(&restore.isLive, "live", false, "load the span into the cluster that writes the repository, while it serves")
 	flags.BoolVar(&restore.allowsLostDeletes, "allow-lost-deletes", false, "with --live, accept that point deletes beyond --history are forgotten")
@@ -127,73 +126,4 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 			formatByteCount(status.Restore.RestoredRowBytes)))
 		restore.printPlan(writer, status.Restore)
 	})
-}
-
-// listUndonePurges replaces each policy in references by its purges above the time to restore. Unless isDryRun is set, it stops the policy.
-func (restore *restoreCommand) listUndonePurges(ctx context.Context, references []string, isDryRun bool) (replaced []string, _ error) {
-	for _, reference := range references {
-		if _, isPolicy := pb.ParsePolicyID(reference); !isPolicy {
-			replaced = append(replaced, reference)
-			continue
-		} else if restore.source.Timestamp == 0 {
-			return nil, newInputError("--undo %s needs --at", reference)
-		}
-		purges, err := restore.fetchUndonePurges(ctx, reference, isDryRun)
-		if err != nil {
-			return nil, err
-		}
-		for _, purge := range purges {
-			if purge.CommitTimestamp > restore.source.Timestamp &&
-				slices.ContainsFunc(pb.ConvertSpans(purge.Spans), restore.source.Span.GetKeySpan().Overlaps) {
-				replaced = append(replaced, purge.Id)
-			}
-		}
-	}
-	return replaced, nil
-}
-
-func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) (err error) {
-	request := &pb.RestoreSpanRequest{Source: &restore.source, AllowLostDeletes: restore.allowsLostDeletes, IsDryRun: true}
-	references := restore.source.UndonePurges
-	restore.source.UndonePurges, err = restore.listUndonePurges(ctx, references, true)
-	if err != nil {
-		return err
-	}
-	page, err := callRepository(ctx, restore.app, cluster.RestoreSpan, request)
-	if err == nil {
-		err = restore.confirmPlan(page.Restore, "Load the rows of "+restore.formatSpan(restore.source.Span.GetKeySpan())+" that no later deletion covers?")
-	}
-	if err == nil {
-		restore.source.UndonePurges, err = restore.listUndonePurges(ctx, references, false)
-	}
-	var progress importer.Progress
-	printProgress := restore.makeProgressLimiter()
-	for request.IsDryRun = false; err == nil; request.Source, request.ResumeKey = page.GetRestore().GetSource(), page.GetResumeKey() {
-		page, err = callRepository(ctx, restore.app, cluster.RestoreSpan, request)
-		addLoadResults(&progress, page)
-		if err == nil && len(page.ResumeKey) == 0 {
-			return restore.printLoadResult(progress, 0)
-		}
-		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
-	}
-	if errors.Is(err, client.ErrBelowGCThreshold) {
-		return newInputError("%v; --allow-lost-deletes accepts that", err)
-	}
-	return err
-}
-
-func addLoadResults(progress *importer.Progress, page *pb.RestoreSpanResponse) {
-	totals := map[pb.LoadResult]*uint64{
-		pb.LoadResult_LOAD_RESULT_LOADED: &progress.Loaded, pb.LoadResult_LOAD_RESULT_SUPERSEDED: &progress.Superseded,
-		pb.LoadResult_LOAD_RESULT_DELETED: &progress.Deleted, pb.LoadResult_LOAD_RESULT_PURGED: &progress.Purged,
-		pb.LoadResult_LOAD_RESULT_SEALED: &progress.Sealed,
-	}
-	for result, count := range page.GetResultCounts() {
-		if total := totals[pb.LoadResult(result)]; total != nil {
-			*total += count
-		}
-	}
-	if progress.SealedKey == nil {
-		progress.SealedKey = page.GetSealedKey()
-	}
 }

@@ -161,7 +161,7 @@ func TestTenantReturnsToALiveClusterWithoutItsLaterDeletions(t *testing.T) {
 	temporary := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
 	temporary.requireExit(exitInvalidInput, append(arguments, "--take-over")...)
 	temporary.requireExit(exitInvalidInput, append(arguments, "--live")...)
-	restore := runProto(temporary, new(pb.Restore), arguments...)
+	restore := runProto(temporary, new(pb.Restore), append(arguments, "--undo", "mistake")...)
 	require.EqualValues(t, 3, restore.RestoredRowCount, "a row that an unnamed point delete has removed returns")
 	live.runPurge("--prefix", "acme/c/")
 	temporary.requireExit(exitSuccess, "export", "--prefix", "acme/", path)

@@ -122,7 +122,7 @@ func (app *app) newImporter(ctx context.Context) (*importer.Importer, error) {
 	}
 	app.addEndpoints(routes)
 	return &importer.Importer{
-		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false),
+		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false), HoldHistory: app.holdHistory,
 	}, nil
 }
 
@@ -164,11 +164,11 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 	options.DefaultOrigin = client.Timestamp(flags.defaultOrigin.timestampFlag)
 	options.IsHex = app.isHex
 	for _, reference := range flags.undonePurges {
-		purges, err := app.fetchUndonePurges(ctx, reference, false)
+		target, err := app.findUndoTarget(ctx, runner, reference)
 		if err != nil {
 			return fmt.Errorf("--undo: %w", err)
 		}
-		options.UndonePurges = append(options.UndonePurges, purges...)
+		options.UndoTargets = append(options.UndoTargets, target)
 	}
 	progress, err := runner.ImportFiles(ctx, files, options)
 	switch {

@@ -29,8 +29,8 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		purge := target.runPurgeAndWait("--prefix", "a/")
 		// The clocks of the source are a century ahead.
 		ahead := writeTestFile(t, strings.ReplaceAll(readTestFile(t, path), `timestamp":"1`, `timestamp":"5`))
-		require.Contains(t, target.requireExit(exitInvalidInput, "import", path).stderr, "only clocks can order the two")
-		require.Contains(t, target.requireExit(exitInvalidInput, "import", ahead).stderr, "only clocks can order the two")
+		require.Contains(t, target.requireExit(exitInvalidInput, "import", path).stderr, "so pass --exported-at with the time")
+		require.Contains(t, target.requireExit(exitInvalidInput, "import", ahead).stderr, "so pass --exported-at with the time")
 		target.requireImport(importCounts{Purged: 1, Lowered: 1}, ahead, "--exported-at", hourAgo)
 		target.requireRows("a/")
 		target.requireImport(importCounts{Loaded: 1}, path, "--exported-at", fmt.Sprint(purge.CommitTimestamp))
@@ -44,7 +44,10 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		path := writeTestFile(t, regexp.MustCompile(`"cluster_id":"\d+",`).ReplaceAllString(export, ""))
 		target.requireImport(importCounts{Superseded: 1}, path)
 		target.runPurgeAndWait("--prefix", "old/")
-		require.Contains(t, target.requireExit(exitInvalidInput, "import", path).stderr, "pass --exported-at 1")
+		// The export may come from a restored cluster, so its own time is no safe advice.
+		stderr := target.requireExit(exitInvalidInput, "import", path).stderr
+		require.Regexp(t, `pass --exported-at with .*"Rows as of".*own time, 1\d+, is right only if`, stderr)
+		require.NotRegexp(t, `--exported-at \d`, stderr)
 	})
 
 	runCase("a file without timestamps after a purge", func(t *testing.T, target, _ commandRunner) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func newPurgeUndoCommand(app *app) *cobra.Command {
@@ -24,9 +26,6 @@ func newPurgeUndoCommand(app *app) *cobra.Command {
 			"The ID of a retention policy stands for all its purges. If it is the current policy of its span, that keeps its rows forever.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if _, isPolicy := pb.ParsePolicyID(arguments[0]); isPolicy {
-				return app.undoPolicy(command.Context(), arguments[0], isDryRun, isConfirmed)
-			}
 			return app.undoPurge(command.Context(), arguments[0], isDryRun, isConfirmed)
 		},
 	}
@@ -44,61 +43,101 @@ func (app *app) fetchPurge(ctx context.Context, reference string) (*pb.Purge, er
 	return callFleet(ctx, app, purges.GetPurge, makePurgeRequest(reference))
 }
 
+// findUndoTarget returns the purges of reference, which is an ID, a name or the ID of a policy.
+func (app *app) findUndoTarget(ctx context.Context, runner *importer.Importer, reference string) (*importer.UndoTarget, error) {
+	if _, isPolicy := pb.ParsePolicyID(reference); isPolicy {
+		return runner.FindPolicyTarget(ctx, reference)
+	}
+	purge, err := app.fetchPurge(ctx, reference)
+	if err != nil || makePurgeRequest(reference).Name == "" {
+		return &importer.UndoTarget{Purges: []*pb.Purge{purge}}, err
+	}
+	return runner.FindNamedTarget(ctx, purge)
+}
+
 func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isConfirmed bool) error {
 	runner, err := app.newImporter(ctx)
 	if err != nil {
 		return err
 	}
-	purge, err := app.fetchPurge(ctx, reference)
+	target, err := app.findUndoTarget(ctx, runner, reference)
 	if err != nil {
 		return err
 	}
-	undo := runner.PlanUndo(purge)
-	// This also shows that the user can read all rows, before the receipt changes for good.
-	rowCount, sealedCount, err := undo.CountRows(ctx)
+	undo, err := runner.PlanUndo(ctx, target)
 	if errors.Is(err, client.ErrBelowGCThreshold) {
-		return fmt.Errorf("purge %s has left the history; load a backup with 'tidemark import --undo %[1]s' instead: %w", purge.Id, err)
+		return fmt.Errorf("%s has left the history; load a backup with 'tidemark import --undo %[1]s' instead: %w", reference, err)
 	} else if err != nil {
 		return err
+	} else if undo.SealedCount > 0 && undo.SealedCount == undo.RowCount {
+		return newExitError(exitSealed, "seals refuse every row of %s, so nothing was changed; see 'tidemark seal list'", reference)
 	}
-	summary := fmt.Sprintf("Just before purge %s, %s held %s.", purge.Id, app.summarizeDeletes(purge), formatCount(rowCount, "row"))
-	if sealedCount > 0 {
-		summary += fmt.Sprintf(" Seals refuse %s.", formatCount(sealedCount, "row"))
-		if sealedCount == rowCount {
-			return newExitError(exitSealed, "seals refuse every row of purge %s, so nothing was changed; see 'tidemark seal list'", purge.Id)
-		}
-	}
+	summary, record := app.describeUndo(undo, len(target.Purges))
 	if isDryRun {
-		record := map[string]any{"purge_id": purge.Id, "row_count": rowCount, "sealed_count": sealedCount}
 		return app.printResult(record, func(writer io.Writer) {
 			printRow(writer, summary+" An undo loads those that no other deletion covers. Nothing was changed.")
 		})
 	}
-	if !isConfirmed {
-		err = app.confirmAction(summary + " Mark the purge undone, and load those that no other deletion covers?")
-		if err != nil {
-			return err
-		}
+	otherIDs, err := undo.CheckMarks(ctx)
+	if len(otherIDs) > 0 {
+		app.printProgress("These later purges are already undone, so they leave out none of the rows: %s.", importer.FormatIDs(otherIDs))
 	}
-	return app.runUndo(ctx, undo)
-}
-
-// runUndo holds the rows while it loads them. After a failure the hold stays, so that a rerun still finds them.
-func (app *app) runUndo(ctx context.Context, undo *importer.Undo) error {
-	hold, err := app.keepHold(ctx, &pb.CreateHoldRequest{
-		Name: makeHoldName("undo"), Span: pb.NewSpan(importer.GetHull(undo.Spans)), Timestamp: uint64(undo.AsOf),
-		DurationSeconds: uint32(defaultHoldDuration / time.Second),
-	})
-	// The user may lack the keys between the purge's spans, or the right to delay erasure for so long.
-	if getExitCode(err) == exitPermissionDenied {
-		app.printProgress("The undo has no hold, and fails if the purge leaves the history: %v", err)
-	} else if err != nil {
-		return fmt.Errorf("create the undo's hold: %w", err)
+	if err == nil && !isConfirmed {
+		question := " Mark the purge undone, and load those that no other deletion covers?"
+		if target.PolicyID != "" {
+			question = " Stop the policy, mark its purges undone, and load the rows that no other deletion covers?"
+		}
+		err = app.confirmAction(summary + question)
+	}
+	if err != nil {
+		return err
 	}
 	progress, err := undo.Run(ctx)
-	renewalError := hold.stopRenewals(err != nil && getExitCode(err) != exitPermissionDenied)
 	if err != nil {
-		return errors.Join(err, renewalError)
+		return err
 	}
 	return app.printLoadResult(progress, 0)
+}
+
+// describeUndo returns the text and the JSON form of undo, whose reference names receiptCount purges.
+func (app *app) describeUndo(undo *importer.Undo, receiptCount int) (summary string, record map[string]any) {
+	purges, rows := undo.Target.Purges, formatCount(undo.RowCount, "row")
+	record = map[string]any{"row_count": undo.RowCount, "sealed_count": undo.SealedCount}
+	if last := purges[len(purges)-1]; undo.Target.PolicyID == "" && receiptCount == 1 {
+		summary = fmt.Sprintf("Just before purge %s, %s held %s.", last.Id, app.summarizeDeletes(last), rows)
+	} else {
+		summary = fmt.Sprintf("Within the history, %s removed %s in %s. %d earlier receipts stay as they are.",
+			cmp.Or(undo.Target.PolicyID, last.Name), rows, formatCount(len(purges), "purge"), receiptCount-len(purges))
+	}
+	if undo.Target.PolicyID == "" {
+		record["purge_id"] = purges[len(purges)-1].Id
+	} else {
+		record["policy_id"], record["purge_count"] = undo.Target.PolicyID, len(purges)
+	}
+	if undo.SealedCount > 0 {
+		summary += fmt.Sprintf(" Seals refuse %s.", formatCount(undo.SealedCount, "row"))
+	}
+	return summary, record
+}
+
+// holdHistory is an Importer.HoldHistory.
+func (app *app) holdHistory(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
+) (held client.Timestamp, release func(isInterrupted bool), _ error) {
+	request := &pb.CreateHoldRequest{
+		Name: makeHoldName("undo"), Span: pb.NewSpan(span), Timestamp: uint64(timestamp), DurationSeconds: uint32(defaultHoldDuration / time.Second),
+	}
+	hold, err := app.keepHold(ctx, request)
+	switch {
+	case getExitCode(err) == exitPermissionDenied: // The user may lack the keys between the purge's spans, or the right to delay erasure for so long.
+		app.printProgress("The undo has no hold, and fails if its rows leave the history: %v", err)
+	case pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
+		return 0, nil, exitError{fmt.Errorf("create the undo's hold: %w: %w", client.ErrBelowGCThreshold, err), exitInvalidInput}
+	case err != nil:
+		return 0, nil, fmt.Errorf("create the undo's hold: %w", err)
+	}
+	return client.Timestamp(request.Timestamp), func(isInterrupted bool) {
+		if renewalError := hold.stopRenewals(isInterrupted); renewalError != nil && isInterrupted {
+			app.printProgress("A renewal of the hold %s has failed: %v", request.Name, renewalError)
+		}
+	}, nil
 }

@@ -133,6 +133,8 @@ func (attempt *attempt) logRows() {
 	filter := rowFilter{request: attempt.request, state: attempt.state, expiredThrough: attempt.expiredThrough}
 	load, response, failure := filter.filterRows(attempt.histories)
 	switch {
+	case attempt.request.IsDryRun:
+		attempt.done(response, failure)
 	case len(load.GetRows()) > 0:
 		load.UndonePurgeIds = attempt.listUndoneIDs(load.Rows)
 		options.Replicas.ProposeLoad(attempt.shardID, load, func(result shard.Result) {

@@ -32,6 +32,7 @@ type Replicas interface {
 // Receipts is the part of receipt.Service that loads use.
 type Receipts interface {
 	FindCutoffs(query receipt.CutoffQuery, done func(receipt.Cutoffs, *pb.Error))
+	FindReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error))
 	FindUndoneReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error))
 }
 
@@ -75,7 +76,11 @@ func (service *Service) LoadIntoShard(id identity.ShardID, request *pb.LoadReque
 		service.activeRowCount -= rowCount
 		done(response, failure)
 	}
-	service.options.Receipts.FindUndoneReceipts(request.UndonePurgeIds, func(receipts []*shardpb.Receipt, failure *pb.Error) {
+	findReceipts := service.options.Receipts.FindUndoneReceipts
+	if request.IsDryRun {
+		findReceipts = service.options.Receipts.FindReceipts
+	}
+	findReceipts(request.UndonePurgeIds, func(receipts []*shardpb.Receipt, failure *pb.Error) {
 		first.undonePurges = receipts
 		first.continueWith(failure, first.readState)
 	})

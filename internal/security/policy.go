@@ -220,6 +220,19 @@ func newKeyDenial(user, permission string, key []byte) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no %s permission on the key %.64q", user, permission, key)
 }
 
+// AuthorizeUndo requires read, write and range-delete on all of spans. Its denial names no key, which could be another tenant's.
+func (policy *Policy) AuthorizeUndo(user string, spans []*pb.Span) *pb.Error {
+	granted := policy.users[user]
+	for _, message := range spans {
+		span := message.GetKeySpan()
+		if granted.level < LevelAdmin && (!granted.read.containsSpan(span) || !granted.write.containsSpan(span) || !granted.rangeDelete.containsSpan(span)) {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+				"user %q lacks read, write or range-delete on a span or key of the purge", user)
+		}
+	}
+	return nil
+}
+
 func newSpanDenial(user, permission string, span keyspan.Span) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no %s permission on all of %.256s", user, permission, span)
 }

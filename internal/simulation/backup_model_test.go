@@ -169,6 +169,8 @@ type backupModel struct {
 	t        require.TestingT
 	receipts []*shardpb.Receipt
 	periods  []*pb.RestorablePeriod
+	// namedIDs are the purges that the restore's request undoes.
+	namedIDs []string
 }
 
 // readRepository returns nil if the repository does not exist yet.
@@ -214,7 +216,7 @@ func (model *backupModel) listRows(span keyspan.Span, restored, timestamp uint64
 			isListed := slices.ContainsFunc(receipt.Keys, func(key []byte) bool { return string(key) == string(version.Key) })
 			return restored < receipt.CommitTimestamp && receipt.CommitTimestamp <= timestamp &&
 				(isListed || isInSpan && uint64(version.Origin) <= receipt.Cutoff) &&
-				model.GetMarkedState(receipt.GetPurgeID()) != pb.PurgeState_PURGE_STATE_UNDONE
+				!slices.Contains(model.namedIDs, receipt.GetPurgeID())
 		})
 		if !isPurged && uint64(version.Commit) <= timestamp {
 			rows = append(rows, convertRow(&pb.Row{Key: version.Key, Value: version.Value, Timestamp: uint64(version.Origin)}))

@@ -183,6 +183,17 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 	if !request.TakeOver && scenario.random.IntN(2) == 0 {
 		request.Source.Span = scenario.drawSpan()
 	}
+	for _, receipt := range model.receipts {
+		if purge := receipt.ToPurge(); model.GetMarkedState(purge.Id) != pb.PurgeState_PURGE_STATE_UNDONE || purge.CommitTimestamp <= restored ||
+			!purge.OverlapsSpan(request.Source.Span.GetKeySpan()) {
+			continue
+		} else if purge.CommitTimestamp%2 == 0 {
+			model.namedIDs = append(model.namedIDs, purge.Id)
+		} else {
+			request.Source.ApplyUndone = true
+		}
+	}
+	request.Source.UndonePurges = model.namedIDs
 	scenario.runFor(drawElement(scenario.random, 0, 5*time.Second)) // The GC thresholds and the watermarks pass the holds.
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration/4
 	scenario.scheduleMerges() // One may be in progress when the shards close.

@@ -95,7 +95,7 @@ func (cluster *backupCluster) readRow(timestamp uint64) uint64 {
 func (cluster *backupCluster) tryUndo(receipt *pb.Purge, put *pb.WriteRequest, origin uint64) *pb.Error {
 	load := &pb.LoadRequest{AsOf: receipt.CommitTimestamp - 1, Rows: []*pb.Row{{Key: makeKey(1), Value: put.Mutations[0].Value, Timestamp: origin}}}
 	load.UndonePurgeIds = requireCall(cluster.scenario, func(gateway *node.Node, done func([]string, *pb.Error)) {
-		gateway.Purges.Receipts.MarkUndone(receipt, done)
+		gateway.Purges.Receipts.MarkUndone(receipt, "", nil, done)
 	})
 	return cluster.waitForCall(func(done func(*pb.Error)) {
 		cluster.runOnAnyNode(func(gateway *node.Node) {
@@ -428,7 +428,11 @@ func TestUndoLoadsNoRowBeforeTheLedgerHasItsMark(t *testing.T) {
 	require.Zero(t, source.readRow(0))
 	source.store.InjectError = nil
 	require.Nil(t, source.tryUndo(receipt, put, origin))
-	require.Equal(t, origin, source.startTarget().restoreBackup(base, false).readRow(0))
+	target := source.startTarget()
+	require.ErrorContains(t, target.tryRestore(&pb.RestoreClusterRequest{Source: &pb.RestoreSource{Timestamp: base}}), receipt.Id)
+	require.Nil(t, target.tryRestore(&pb.RestoreClusterRequest{Source: &pb.RestoreSource{Timestamp: base, UndonePurges: []string{receipt.Id}}}))
+	target.waitForRestore()
+	require.Equal(t, origin, target.readRow(0))
 }
 
 func TestTakeOverRecordsItsUndoBeforeItServes(t *testing.T) {

@@ -34,7 +34,7 @@ func (scenario *lostUndoScenario) purgeKey(keyIndex int) *pb.Purge {
 func (scenario *lostUndoScenario) markUndone(receipt *pb.Purge) (undoneIDs []string) {
 	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
 		scenario.gateway.process.Post(func() {
-			scenario.gateway.node.Purges.Receipts.MarkUndone(receipt, func(purgeIDs []string, failure *pb.Error) {
+			scenario.gateway.node.Purges.Receipts.MarkUndone(receipt, "", nil, func(purgeIDs []string, failure *pb.Error) {
 				undoneIDs = purgeIDs
 				done(failure)
 			})

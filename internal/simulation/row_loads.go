@@ -249,7 +249,7 @@ func (cluster *cluster) markUndone(purgeID string, done func(undoneIDs []string,
 			if receipt == nil {
 				finish(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "purge %s has no receipt: %v", purgeID, failure))
 			} else {
-				gateway.Purges.Receipts.MarkUndone(receipt.ToPurge(), finish)
+				gateway.Purges.Receipts.MarkUndone(receipt.ToPurge(), receipt.PolicyId, nil, finish)
 			}
 		})
 	}, done)

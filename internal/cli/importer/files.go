@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"os"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,14 +38,18 @@ type Importer struct {
 	OnProgress func(Progress)
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
+	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.
+	// It succeeds without a hold if the user may not have one. With isInterrupted, release leaves the hold for a rerun.
+	HoldHistory func(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
+	) (held client.Timestamp, release func(isInterrupted bool), _ error)
 }
 
 // Options are the flags of import. A zero value means that the flag is not given.
 type Options struct {
 	JobName                   string
 	ExportedAt, DefaultOrigin client.Timestamp
-	// UndonePurges are marked undone before the first row is loaded, except those that lie outside the span of every file.
-	UndonePurges                               []*pb.Purge
+	// Each of UndoTargets is marked undone before the first row that it covers is loaded.
+	UndoTargets                                []*UndoTarget
 	AllowsLostDeletes, OmitsCoveredRows, IsHex bool
 	// SkipCount is the number of leading rows to ignore. It needs a single file.
 	SkipCount uint64
@@ -83,35 +86,24 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 		}
 		spans[index], asOf = loads[index].span, min(asOf, loads[index].options.AsOf)
 	}
-	err = importer.exemptPurges(ctx, options.UndonePurges, loads)
+	undo, err := importer.planFileUndo(ctx, options.UndoTargets, loads)
+	if err != nil {
+		return Progress{}, err
+	}
+	releaseHold, err := undo.holdHistory(ctx, timeline.job != nil)
 	if err != nil {
 		return Progress{}, err
 	}
 	if timeline.job == nil {
-		defer importer.startTemporaryJobs(ctx, spans, asOf)()
+		defer importer.StartTemporaryJobs(ctx, spans, asOf)()
 	}
-	return importer.loadFiles(ctx, loads, timeline.job, options.SkipCount)
+	progress, err := importer.loadFiles(ctx, undo.loadRows, loads, timeline.job, options.SkipCount)
+	releaseHold(err != nil && len(undo.markedIDs) > 0)
+	return progress, undo.reportResult(ctx, progress, err)
 }
 
-// exemptPurges marks those of purges undone that may cover a row of loads, and adds them to the options of each load.
-func (importer *Importer) exemptPurges(ctx context.Context, purges []*pb.Purge, loads []*fileLoad) error {
-	for _, purge := range purges {
-		if !slices.ContainsFunc(loads, func(load *fileLoad) bool { return purge.OverlapsSpan(load.span) }) {
-			importer.PrintNotice("Purge %s lies outside the exported keys, so it is not marked undone.", purge.Id)
-			continue
-		}
-		_, err := importer.Cluster.MarkPurgeUndone(ctx, purge.Id)
-		if err != nil {
-			return fmt.Errorf("mark purge %s undone: %w", purge.Id, err)
-		}
-		for _, load := range loads {
-			load.options.UndonePurgeIDs = append(load.options.UndonePurgeIDs, purge.Id)
-		}
-	}
-	return nil
-}
-
-func (importer *Importer) loadFiles(ctx context.Context, loads []*fileLoad, job *pb.LoadJob, skipCount uint64) (Progress, error) {
+func (importer *Importer) loadFiles(ctx context.Context, loadRows loadFunc, loads []*fileLoad, job *pb.LoadJob, skipCount uint64,
+) (Progress, error) {
 	readers, streamCount := make([][]*rowfile.Reader, len(loads)), 0
 	for index, load := range loads {
 		readers[index] = []*rowfile.Reader{load.reader}
@@ -120,7 +112,7 @@ func (importer *Importer) loadFiles(ctx context.Context, loads []*fileLoad, job 
 		}
 		streamCount += len(readers[index])
 	}
-	shared := newLoader(importer.Cluster.Load, min(streamCount, maxStreamCount), importer.BytesPerSecond, importer.OnProgress)
+	shared := newLoader(loadRows, min(streamCount, maxStreamCount), importer.BytesPerSecond, importer.OnProgress)
 	shared.progress.DoneCount = skipCount
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxStreamCount)
@@ -201,7 +193,9 @@ func (load *fileLoad) addRemedy(err error) error {
 	case !lacksDeletes && !isUnordered:
 		return err
 	case load.options.FillsAbsentKeys && header != nil:
-		return newInputError("%v; the export does not name this cluster, so only clocks can order the two; if they agreed, pass --exported-at %d",
+		return newInputError("%v; the export does not name this cluster, so pass --exported-at with the time through which it reflects "+
+			"this cluster's deletions: for a restored cluster its \"Rows as of\", and for a copy the time of its source; "+
+			"the export's own time, %d, is right only if its cluster has received every deletion until then, and the clocks agreed",
 			err, header.ReadTimestamp)
 	case load.options.FillsAbsentKeys:
 		return newInputError("%v; the file does not say whether it is older than that deletion; "+

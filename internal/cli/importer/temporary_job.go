@@ -28,9 +28,9 @@ func GetHull(spans []keyspan.Span) keyspan.Span {
 	return keyspan.Span{Start: merged[0].Start, End: merged[len(merged)-1].End}
 }
 
-// startTemporaryJobs keeps the point deletes after asOf in the user's part of spans, until endJobs is called.
+// StartTemporaryJobs keeps the point deletes after asOf in the user's part of spans, until endJobs is called.
 // No outcome depends on that: without a job, a load that outlasts the history is refused.
-func (importer *Importer) startTemporaryJobs(ctx context.Context, spans []keyspan.Span, asOf client.Timestamp) (endJobs func()) {
+func (importer *Importer) StartTemporaryJobs(ctx context.Context, spans []keyspan.Span, asOf client.Timestamp) (endJobs func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	hull, jobCount := GetHull(spans), 0

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,54 +15,151 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// Undo is the load of the rows that were visible just before one purge committed.
+// Undo is the load of the rows that were visible just before each purge of a target committed.
 type Undo struct {
 	importer *Importer
+	// Target has the purges whose rows are still readable.
+	Target *UndoTarget
+	// RowCount is the number of rows that Run offers to the cluster, of which SealedCount are sealed.
+	RowCount, SealedCount uint64
+	// isLost has the IDs of the purges that have left the history.
+	isLost map[string]bool
+}
+
+// undoStep reads the rows of one purge.
+type undoStep struct {
+	importer *Importer
 	purge    *pb.Purge
-	// Spans are the purge's spans and keys, disjoint and in key order.
-	Spans []keyspan.Span
-	// AsOf is the timestamp at which the rows are read.
-	AsOf client.Timestamp
-	// steps, unless it is empty, has one Undo for each purge. Spans and AsOf then cover them all.
-	steps []*Undo
+	// spans are the purge's spans and keys, disjoint and in key order.
+	spans []keyspan.Span
+	// asOf is the timestamp at which the rows are read.
+	asOf client.Timestamp
 	// omitsSurvivors leaves out the rows above the purge's cutoff.
 	omitsSurvivors bool
 }
 
-// PlanPolicyUndo is PlanUndo for purges of one retention policy, oldest first.
-func (importer *Importer) PlanPolicyUndo(purges ...*pb.Purge) *Undo {
-	undo := importer.PlanUndo(purges[0])
-	undo.omitsSurvivors = true
-	for _, purge := range purges {
-		step := importer.PlanUndo(purge)
-		step.omitsSurvivors = true
-		undo.steps, undo.Spans = append(undo.steps, step), append(undo.Spans, step.Spans...)
+func (undo *Undo) newStep(purge *pb.Purge) *undoStep {
+	return &undoStep{
+		importer: undo.importer, purge: purge, spans: keyspan.Merge(pb.ConvertSpans(purge.ListCoveredSpans())),
+		asOf: client.Timestamp(purge.CommitTimestamp - 1), omitsSurvivors: undo.Target.PolicyID != "",
 	}
-	undo.Spans = keyspan.Merge(undo.Spans)
-	return undo
 }
 
-// PlanUndo changes nothing.
-func (importer *Importer) PlanUndo(purge *pb.Purge) *Undo {
-	var spans []keyspan.Span
-	for _, span := range purge.ListCoveredSpans() {
-		spans = append(spans, span.GetKeySpan())
-	}
-	return &Undo{importer: importer, purge: purge, Spans: keyspan.Merge(spans), AsOf: client.Timestamp(purge.CommitTimestamp - 1)}
+// PlanUndo changes nothing. It fails with ErrBelowGCThreshold if all purges of target have left the history.
+func (importer *Importer) PlanUndo(ctx context.Context, target *UndoTarget) (*Undo, error) {
+	undo := &Undo{importer: importer, Target: &UndoTarget{Purges: slices.Clone(target.Purges), PolicyID: target.PolicyID}, isLost: map[string]bool{}}
+	var err error
+	undo.RowCount, undo.SealedCount, err = undo.readPurgesThrough(ctx, hlc.MaxTimestamp)
+	return undo, err
 }
 
-// CountRows returns the number of rows that Run offers to the cluster, and how many of those are sealed.
-// It fails as Run would if they are no longer readable.
-func (undo *Undo) CountRows(ctx context.Context) (rowCount, sealedCount uint64, _ error) {
-	seals, err := undo.listSeals(ctx, undo.Spans)
+// readPurgesThrough counts the rows of the purges that committed at or below timestamp, and drops those that have left the history.
+func (undo *Undo) readPurgesThrough(ctx context.Context, timestamp client.Timestamp) (rowCount, sealedCount uint64, _ error) {
+	for _, purge := range slices.Clone(undo.Target.Purges) {
+		if client.Timestamp(purge.CommitTimestamp) > timestamp {
+			break
+		}
+		purgeRowCount, purgeSealedCount, err := undo.newStep(purge).countRows(ctx)
+		switch {
+		case errors.Is(err, client.ErrBelowGCThreshold) && len(undo.Target.Purges) > 1:
+			undo.isLost[purge.Id] = true
+			undo.Target.Purges = slices.DeleteFunc(undo.Target.Purges, func(other *pb.Purge) bool { return other == purge })
+		case err != nil:
+			return 0, 0, fmt.Errorf("read the rows of purge %s: %w", purge.Id, err)
+		default:
+			rowCount, sealedCount = rowCount+purgeRowCount, sealedCount+purgeSealedCount
+		}
+	}
+	return rowCount, sealedCount, nil
+}
+
+// CheckMarks changes nothing, and fails if Run would be refused. It returns the other undone purges, which Run also exempts.
+func (undo *Undo) CheckMarks(ctx context.Context) (otherIDs []string, _ error) {
+	purges := undo.Target.Purges
+	undoneIDs, err := undo.importer.CheckTarget(ctx, undo.Target)
+	isNamed := map[string]bool{}
+	for index, purge := range slices.Backward(purges) {
+		isNamed[purge.Id] = true
+		others := slices.DeleteFunc(undoneIDs[purge.Id], func(purgeID string) bool { return isNamed[purgeID] })
+		if count := len(others) + len(purges) - index; count > pb.MaxUndonePurgeCount {
+			return nil, newInputError("the rows of purge %s need %d undone purges, above the limit of %d; export them with --at %d, "+
+				"and import parts of their span with --undo", purge.Id, count, pb.MaxUndonePurgeCount, purge.CommitTimestamp-1)
+		}
+		otherIDs = append(otherIDs, others...)
+	}
+	slices.Sort(otherIDs)
+	return slices.Compact(otherIDs), err
+}
+
+// holdHistory holds the hull of the purges from the oldest, or else from where all of it is readable. Other holds may keep older ones.
+func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted bool), _ error) {
+	hull := GetHull(undo.Target.ListSpans())
+	_, release, err := undo.importer.HoldHistory(ctx, hull, undo.newStep(undo.Target.Purges[0]).asOf)
+	if !errors.Is(err, client.ErrBelowGCThreshold) {
+		return release, err
+	}
+	held, release, err := undo.importer.HoldHistory(ctx, hull, 0)
 	if err != nil {
-		return 0, 0, fmt.Errorf("list the seals of purge %s: %w", undo.purge.Id, err)
+		return nil, err
+	}
+	_, _, err = undo.readPurgesThrough(ctx, cmp.Or(held, hlc.MaxTimestamp))
+	if err != nil {
+		release(false)
+	}
+	return release, err
+}
+
+// Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
+// is already undone. If the loads fail, the hold stays, so that a rerun still finds the rows.
+func (undo *Undo) Run(ctx context.Context) (Progress, error) {
+	importer, target := undo.importer, undo.Target
+	releaseHold, err := undo.holdHistory(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	var undoneIDs map[string][]string
+	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
+	if err == nil {
+		undoneIDs, err = importer.markTarget(ctx, target, false)
+	}
+	var progress Progress
+	if err == nil {
+		progress, err = undo.loadRows(ctx, undoneIDs)
+	}
+	releaseHold(err != nil && !errors.Is(err, client.ErrPermissionDenied))
+	return progress, err
+}
+
+// loadRows takes the result of markTarget.
+func (undo *Undo) loadRows(ctx context.Context, undoneIDs map[string][]string) (Progress, error) {
+	importer := undo.importer
+	shared := newLoader(importer.Cluster.Load, maxStreamCount, importer.BytesPerSecond, importer.OnProgress)
+	defer importer.StartTemporaryJobs(ctx, undo.Target.ListSpans(), undo.newStep(undo.Target.Purges[0]).asOf)()
+	for _, purge := range undo.Target.Purges {
+		step := undo.newStep(purge)
+		options := client.LoadOptions{AsOf: step.asOf, UndonePurgeIDs: undoneIDs[purge.Id]}
+		err := step.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
+			return shared.loadStream(ctx, rows, options, false)
+		})
+		if err != nil {
+			return shared.progress, fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
+		}
+	}
+	return shared.progress, nil
+}
+
+// countRows returns the number of rows, and how many of those are sealed. It fails as the load would if they are no longer readable.
+func (step *undoStep) countRows(ctx context.Context) (rowCount, sealedCount uint64, _ error) {
+	seals, err := step.listSeals(ctx, step.spans)
+	if err != nil {
+		return 0, 0, fmt.Errorf("list the seals: %w", err)
 	}
 	var rowCounter, sealedCounter atomic.Uint64
-	err = undo.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
+	err = step.scanInParallel(ctx, true, func(_ context.Context, rows iter.Seq2[client.Row, error]) error {
 		for row, err := range rows {
 			if err != nil {
 				return err
@@ -78,14 +176,14 @@ func (undo *Undo) CountRows(ctx context.Context) (rowCount, sealedCount uint64, 
 }
 
 // listSeals returns disjoint seals in key order, which include those of spans. It makes one call if the user may read their hull.
-func (undo *Undo) listSeals(ctx context.Context, spans []keyspan.Span) (seals []keyspan.Span, _ error) {
-	listed, err := undo.importer.Cluster.ListSeals(ctx, convertSpan(GetHull(spans)))
+func (step *undoStep) listSeals(ctx context.Context, spans []keyspan.Span) (seals []keyspan.Span, _ error) {
+	listed, err := step.importer.Cluster.ListSeals(ctx, convertSpan(GetHull(spans)))
 	if errors.Is(err, client.ErrPermissionDenied) && len(spans) > 1 {
-		lower, err := undo.listSeals(ctx, spans[:len(spans)/2])
+		lower, err := step.listSeals(ctx, spans[:len(spans)/2])
 		if err != nil {
 			return nil, err
 		}
-		upper, err := undo.listSeals(ctx, spans[len(spans)/2:])
+		upper, err := step.listSeals(ctx, spans[len(spans)/2:])
 		return append(lower, upper...), err
 	}
 	for _, seal := range listed {
@@ -94,50 +192,21 @@ func (undo *Undo) listSeals(ctx context.Context, spans []keyspan.Span) (seals []
 	return seals, err
 }
 
-// Run marks the receipt undone, and then loads the rows. It exempts every purge that is already undone.
-func (undo *Undo) Run(ctx context.Context) (Progress, error) {
-	importer := undo.importer
-	steps := undo.steps
-	if len(steps) == 0 {
-		steps = []*Undo{undo}
-	}
-	undonePurgeIDs := make([][]string, len(steps))
-	var err error
-	for index, step := range slices.Backward(steps) { // A later purge also covers the rows of the earlier ones.
-		undonePurgeIDs[index], err = importer.Cluster.MarkPurgeUndone(ctx, step.purge.Id)
-		if err != nil {
-			return Progress{}, fmt.Errorf("mark purge %s undone: %w", step.purge.Id, err)
-		}
-	}
-	defer importer.startTemporaryJobs(ctx, undo.Spans, undo.AsOf)()
-	shared := newLoader(importer.Cluster.Load, maxStreamCount, importer.BytesPerSecond, importer.OnProgress)
-	for index := 0; index < len(steps) && err == nil; index++ {
-		options := client.LoadOptions{AsOf: steps[index].AsOf, UndonePurgeIDs: undonePurgeIDs[index]}
-		err = steps[index].scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
-			return shared.loadStream(ctx, rows, options, false)
-		})
-	}
-	if err != nil {
-		err = fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
-	}
-	return shared.progress, err
-}
-
-// scanInParallel divides the rows at AsOf by shard among concurrent calls of consumeRows.
-func (undo *Undo) scanInParallel(ctx context.Context, isKeysOnly bool,
+// scanInParallel divides the rows at asOf by shard among concurrent calls of consumeRows.
+func (step *undoStep) scanInParallel(ctx context.Context, isKeysOnly bool,
 	consumeRows func(context.Context, iter.Seq2[client.Row, error]) error) error {
-	parts := splitAtShards(undo.Spans, undo.importer.Routes.Routes)
+	parts := splitAtShards(step.spans, step.importer.Routes.Routes)
 	queue := make(chan keyspan.Span, len(parts))
 	for _, part := range parts {
 		queue <- part
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	options := client.ScanOptions{Timestamp: undo.AsOf, KeysOnly: isKeysOnly}
+	options := client.ScanOptions{Timestamp: step.asOf, KeysOnly: isKeysOnly}
 	scanParts := func(yield func(client.Row, error) bool) {
 		for part := range queue {
-			for row, err := range undo.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
-				if err == nil && undo.omitsSurvivors && uint64(row.Timestamp) > undo.purge.Cutoff {
+			for row, err := range step.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
+				if err == nil && step.omitsSurvivors && uint64(row.Timestamp) > step.purge.Cutoff {
 					continue
 				}
 				if !yield(row, err) {

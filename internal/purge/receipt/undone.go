@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -33,72 +34,60 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 	cache.byteCount += receipt.SizeVT()
 }
 
-// MarkUndone gives purge, a published receipt, the state PURGE_STATE_UNDONE. It calls done with the IDs of the undone
-// purges that overlap the hull of its keys and did not commit before it. Those include its own.
-func (service *Service) MarkUndone(purge *pb.Purge, done func(undoneIDs []string, failure *pb.Error)) {
-	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(undonePrefix + purge.Id)}}}
-	service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
-		if response.Error != nil {
-			done(nil, response.Error)
-			return
+// CheckUndo is MarkUndone without the mark.
+func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, failure *pb.Error)) {
+	if policyID != "" && policyID != purge.PolicyId {
+		done(nil, pb.NewInvalidError("policy_id is %.64q, but purge %s has %q", policyID, purge.Id, purge.PolicyId))
+		return
+	} else if policyID == purge.PolicyId {
+		service.listUndoneIDs(purge, done)
+		return
+	}
+	service.getRow(makeLatestKey(&shardpb.Receipt{PolicyId: purge.PolicyId, Spans: purge.Spans}), func(row *pb.Row, failure *pb.Error) {
+		var latest shardpb.Receipt
+		switch failure = cmp.Or(failure, convertDecodeError(latest.UnmarshalVT(row.GetValue()))); {
+		case failure != nil:
+			done(nil, failure)
+		case row != nil && latest.GetPurgeID() == purge.Id:
+			done(nil, pb.NewInvalidError("the receipt of purge %s stands for the earlier erased purges of %s, whose rows would return too; "+
+				"undo the policy by its ID instead", purge.Id, purge.PolicyId))
+		default:
+			service.listUndoneIDs(purge, done)
 		}
-		service.ListUndoneIDs(shardpb.GetHull(shardpb.MergeSpans(purge.ListCoveredSpans())), hlc.Timestamp(purge.CommitTimestamp-1), done)
 	})
 }
 
-// ListUndoneIDs calls done with the IDs of the undone purges that overlap span and committed above after.
-func (service *Service) ListUndoneIDs(span keyspan.Span, after hlc.Timestamp, done func(undoneIDs []string, failure *pb.Error)) {
-	marks := makeSpanAfter(undonePrefix, after)
-	service.listUndoneIDs(span, service.listRecoveredMarks(marks), pb.NewSpan(marks), nil, done)
-}
-
-// listRecoveredMarks returns the marks in span that the plans of recoveries imply. The system shards may store them too.
-func (service *Service) listRecoveredMarks(span keyspan.Span) (marks []*pb.Row) {
-	for _, plan := range service.options.Directory.GetRecoveries() {
-		for _, purgeID := range plan.UndonePurgeIds {
-			if key := []byte(undonePrefix + purgeID); span.ContainsKey(key) {
-				marks = append(marks, &pb.Row{Key: key})
-			}
-		}
-	}
-	return marks
-}
-
-// listUndoneIDs appends to undoneIDs the purges of marks, and of the marks in unread, that overlap hull.
-func (service *Service) listUndoneIDs(hull keyspan.Span, marks []*pb.Row, unread *pb.Span, undoneIDs []string,
-	done func([]string, *pb.Error),
-) {
-	proceed := func(failure *pb.Error) {
+// MarkUndone gives purge, a published receipt, the state PURGE_STATE_UNDONE. policyID is that of MarkPurgeUndoneRequest, and fence
+// that of WriteUndoneMarks. It calls done with its own ID, and those of the undone purges that overlap it and did not commit before it.
+func (service *Service) MarkUndone(purge *pb.Purge, policyID string, fence *pb.Precondition, done func(undoneIDs []string, failure *pb.Error)) {
+	service.CheckUndo(purge, policyID, func(undoneIDs []string, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
-		} else {
-			service.listUndoneIDs(hull, marks, unread, undoneIDs, done)
+			return
 		}
+		service.WriteUndoneMarks([]string{purge.Id}, fence, func(failure *pb.Error) { done(undoneIDs, failure) })
+	})
+}
+
+// WriteUndoneMarks marks all of purgeIDs, which are distinct, or none. fence, unless it is nil, is the precondition.
+func (service *Service) WriteUndoneMarks(purgeIDs []string, fence *pb.Precondition, done func(*pb.Error)) {
+	write := &pb.WriteRequest{Precondition: fence}
+	for _, purgeID := range purgeIDs {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte(undonePrefix + purgeID)})
 	}
-	switch {
-	case len(marks) > 0:
-		service.FindReceipt(string(marks[0].Key[len(undonePrefix):]), func(receipt *shardpb.Receipt, failure *pb.Error) {
-			if receipt != nil && receipt.ToPurge().OverlapsSpan(hull) {
-				undoneIDs = append(undoneIDs, receipt.GetPurgeID())
-			}
-			marks = marks[1:]
-			proceed(failure)
-		})
-	case unread != nil:
-		service.readPage(&pb.ScanRequest{Span: unread}, func(rows []*pb.Row, remaining *pb.Span, failure *pb.Error) {
-			marks, unread = rows, remaining
-			proceed(failure)
-		})
-	default:
-		done(slices.Compact(slices.Sorted(slices.Values(undoneIDs))), nil)
-	}
+	service.writeRows(write, done)
+}
+
+// FindReceipts is FindUndoneReceipts for purges in any state.
+func (service *Service) FindReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
+	service.appendReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), false, done)
 }
 
 // FindUndoneReceipts calls done with the immutable receipts of purgeIDs. It fails with INVALID_ARGUMENT unless each is undone.
 // It waits until the ledger has their marks, because the rows that a load returns reach the backups.
 func (service *Service) FindUndoneReceipts(purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
 	isCached := !slices.ContainsFunc(purgeIDs, func(purgeID string) bool { return service.undone.receipts[purgeID] == nil })
-	service.appendUndoneReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), func(receipts []*shardpb.Receipt, failure *pb.Error) {
+	service.appendReceipts(nil, slices.Compact(slices.Sorted(slices.Values(purgeIDs))), true, func(receipts []*shardpb.Receipt, failure *pb.Error) {
 		if failure != nil || isCached {
 			done(receipts, failure)
 			return
@@ -114,7 +103,7 @@ func (service *Service) FindUndoneReceipts(purgeIDs []string, done func([]*shard
 	})
 }
 
-func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeIDs []string, done func([]*shardpb.Receipt, *pb.Error)) {
+func (service *Service) appendReceipts(receipts []*shardpb.Receipt, purgeIDs []string, requiresMark bool, done func([]*shardpb.Receipt, *pb.Error)) {
 	for len(purgeIDs) > 0 && service.undone.receipts[purgeIDs[0]] != nil {
 		receipts, purgeIDs = append(receipts, service.undone.receipts[purgeIDs[0]]), purgeIDs[1:]
 	}
@@ -122,25 +111,25 @@ func (service *Service) appendUndoneReceipts(receipts []*shardpb.Receipt, purgeI
 		done(receipts, nil)
 		return
 	}
-	service.readUndoneReceipt(purgeIDs[0], func(receipt *shardpb.Receipt, failure *pb.Error) {
+	service.readUndoneReceipt(purgeIDs[0], requiresMark, func(receipt *shardpb.Receipt, failure *pb.Error) {
 		switch {
 		case failure != nil:
 			done(nil, failure)
 		case receipt == nil:
 			done(nil, pb.NewInvalidError("undone_purge_ids has %.40q, but no receipt with that ID is marked undone", purgeIDs[0]))
 		default:
-			service.appendUndoneReceipts(append(receipts, receipt), purgeIDs[1:], done)
+			service.appendReceipts(append(receipts, receipt), purgeIDs[1:], requiresMark, done)
 		}
 	})
 }
 
-// readUndoneReceipt calls done with the receipt of purgeID, or with nil unless that exists and is undone.
-func (service *Service) readUndoneReceipt(purgeID string, done func(*shardpb.Receipt, *pb.Error)) {
+// readUndoneReceipt calls done with the receipt of purgeID, or with nil unless that exists and, with requiresMark, is undone.
+func (service *Service) readUndoneReceipt(purgeID string, requiresMark bool, done func(*shardpb.Receipt, *pb.Error)) {
 	if _, isValid := shardpb.ParsePurgeID(purgeID); !isValid {
 		done(nil, nil)
 		return
 	}
-	if service.options.Directory.GetRecoveries().IsPurgeUndone(purgeID) {
+	if !requiresMark || service.options.Directory.GetRecoveries().IsPurgeUndone(purgeID) {
 		service.FindReceipt(purgeID, done)
 		return
 	}

@@ -79,11 +79,21 @@ func (service *backupService) RestoreCluster(ctx context.Context, request *pb.Re
 }
 
 func (service *backupService) RestoreSpan(ctx context.Context, request *pb.RestoreSpanRequest) (*pb.RestoreSpanResponse, error) {
-	response, err := guard.CallOnLoop(ctx, service.server.Loop, func(done func(*pb.RestoreSpanResponse, *pb.Error)) {
-		service.server.Node.Backups.RestoreSpan(guard.GetCaller(ctx).Name, request, done)
-	})
+	server, caller := service.server, guard.GetCaller(ctx)
+	var response *pb.RestoreSpanResponse
+	restoreSpan := func(fence *pb.Precondition) (err error) {
+		if denial := server.AuthorizeMethod(caller, pb.Backups_RestoreSpan_FullMethodName); denial != nil {
+			return denial
+		}
+		response, err = guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.RestoreSpanResponse, *pb.Error)) {
+			server.Node.Backups.RestoreSpan(caller.Name, fence, request, done)
+		})
+		return err
+	}
 	if request.IsDryRun || len(request.ResumeKey) > 0 {
+		err := restoreSpan(nil)
 		return response, err
 	}
+	err := server.runWithUndoFence(ctx, restoreSpan)
 	return response, service.logChange(ctx, "live restore started", request.Source.GetUrl(), err)
 }

@@ -82,26 +82,6 @@ func (service *loadService) LoadRows(ctx context.Context, request *pb.LoadReques
 	return response, err
 }
 
-func (service *loadService) MarkPurgeUndone(ctx context.Context, request *pb.MarkPurgeUndoneRequest) (*pb.MarkPurgeUndoneResponse, error) {
-	receipt, err := service.purges.findVisibleReceipt(ctx, &pb.GetPurgeRequest{Id: request.PurgeId})
-	if err != nil {
-		return nil, err
-	}
-	server, caller := service.server, guard.GetCaller(ctx)
-	equivalent := &pb.Request{Write: &pb.WriteRequest{RangeDeletes: receipt.ListCoveredSpans()}}
-	if denial := service.authorizeRequest(caller, equivalent); denial != nil { // Its message could name another tenant's key.
-		return nil, pb.NewError(denial.Code, "user %q is not known to have range-delete on all spans and keys of the purge", caller.Name)
-	}
-	undoneIDs, err := backend.CallDirectory(ctx, server.Loop, func(done func([]string, *pb.Error)) {
-		server.Node.Purges.Receipts.MarkUndone(receipt, done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	server.Logger.Info("purge marked undone", "purge_id", receipt.Id, "by", caller.Name)
-	return &pb.MarkPurgeUndoneResponse{UndonePurgeIds: undoneIDs}, nil
-}
-
 // authorizeJob requires read on span. That already permits an expiring hold, which keeps more than a job does.
 func (service *loadService) authorizeJob(caller guard.Caller, span *pb.Span) *pb.Error {
 	return service.authorizeRequest(caller, &pb.Request{Scan: &pb.ScanRequest{Span: span}})

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/importer"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) error {
+	runner, err := restore.newImporter(ctx)
+	var planned *pb.Restore
+	if err == nil {
+		planned, err = restore.planLiveRestore(ctx, cluster, runner)
+	}
+	if err == nil {
+		err = restore.runLiveRestore(ctx, cluster, runner, planned)
+	}
+	if errors.Is(err, client.ErrBelowGCThreshold) {
+		return newInputError("%v; --allow-lost-deletes accepts that", err)
+	}
+	return err
+}
+
+// visitPages calls RestoreSpan until the span is complete, or visit returns isLast. progress includes the page.
+func (restore *restoreCommand) visitPages(ctx context.Context, cluster *client.Client, isDryRun bool,
+	visit func(page *pb.RestoreSpanResponse, progress importer.Progress) (isLast bool),
+) (progress importer.Progress, _ error) {
+	request := &pb.RestoreSpanRequest{Source: proto.CloneOf(&restore.source), AllowLostDeletes: restore.allowsLostDeletes, IsDryRun: isDryRun}
+	for {
+		page, err := callRepository(ctx, restore.app, cluster.RestoreSpan, request)
+		if err != nil {
+			return progress, err
+		}
+		addLoadResults(&progress, page)
+		if visit(page, progress) || len(page.ResumeKey) == 0 {
+			return progress, nil
+		}
+		request.Source, request.ResumeKey = page.Restore.Source, page.ResumeKey
+	}
+}
+
+// planLiveRestore changes nothing. It asks for confirmation, unless the loads of the undone rows would be refused.
+func (restore *restoreCommand) planLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer) (*pb.Restore, error) {
+	var first *pb.RestoreSpanResponse
+	checked, err := restore.visitPages(ctx, cluster, true, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
+		first = cmp.Or(first, page)
+		return progress.GetTotal() > progress.Sealed
+	})
+	if err != nil {
+		return nil, err
+	} else if checked.Sealed > 0 && checked.Sealed == checked.GetTotal() {
+		return nil, newExitError(exitSealed, "seals refuse every row of the purges to undo, so nothing was changed; see 'tidemark seal list'")
+	}
+	planned := first.Restore
+	runner.PrintUnnamedPurges(first.UnnamedPurgeIds)
+	if purgeIDs := planned.Source.UndonePurges; len(purgeIDs) > 0 {
+		if commit, _ := shardpb.ParsePurgeID(purgeIDs[len(purgeIDs)-1]); uint64(commit)-1 > planned.GetLowestTimestamp() {
+			restore.printProgress("Purge %s has committed at %s. The puts that it removed between the restored time and then do not return, "+
+				"and the values that they replaced do.", purgeIDs[len(purgeIDs)-1], formatTimestamp(commit))
+		}
+	}
+	action := "Load"
+	if policyIDs := restore.listPolicyIDs(); len(policyIDs) > 0 {
+		action = "Stop " + importer.FormatIDs(policyIDs) + ", and load"
+	}
+	span := restore.formatSpan(restore.source.Span.GetKeySpan())
+	return planned, restore.confirmPlan(planned, fmt.Sprintf("%s the rows of %s that no later deletion covers?", action, span))
+}
+
+// listPolicyIDs returns the retention policies of --undo.
+func (restore *restoreCommand) listPolicyIDs() (policyIDs []string) {
+	for _, reference := range restore.source.UndonePurges {
+		if _, isPolicy := pb.ParsePolicyID(reference); isPolicy {
+			policyIDs = append(policyIDs, reference)
+		}
+	}
+	return policyIDs
+}
+
+// runLiveRestore keeps the point deletes after the restored time while it loads. Only a hold keeps those that an undone purge hides.
+func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer, planned *pb.Restore) error {
+	span, asOf := restore.source.Span.GetKeySpan(), client.Timestamp(planned.GetLowestTimestamp())
+	releaseHold, err := func(bool) {}, error(nil)
+	if len(planned.Source.UndonePurges) == 0 || restore.allowsLostDeletes {
+		defer runner.StartTemporaryJobs(ctx, []keyspan.Span{span}, asOf)()
+	} else if _, releaseHold, err = restore.holdHistory(ctx, span, asOf); err != nil {
+		return err
+	}
+	for _, policyID := range restore.listPolicyIDs() {
+		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
+			releaseHold(false)
+			return err
+		}
+	}
+	printProgress := restore.makeProgressLimiter()
+	progress, err := restore.visitPages(ctx, cluster, false, func(_ *pb.RestoreSpanResponse, progress importer.Progress) bool {
+		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
+		return false
+	})
+	releaseHold(err != nil)
+	if err != nil {
+		return err
+	}
+	return restore.printLoadResult(progress, 0)
+}
+
+func addLoadResults(progress *importer.Progress, page *pb.RestoreSpanResponse) {
+	totals := map[pb.LoadResult]*uint64{
+		pb.LoadResult_LOAD_RESULT_LOADED: &progress.Loaded, pb.LoadResult_LOAD_RESULT_SUPERSEDED: &progress.Superseded,
+		pb.LoadResult_LOAD_RESULT_DELETED: &progress.Deleted, pb.LoadResult_LOAD_RESULT_PURGED: &progress.Purged,
+		pb.LoadResult_LOAD_RESULT_SEALED: &progress.Sealed,
+	}
+	for result, count := range page.GetResultCounts() {
+		if total := totals[pb.LoadResult(result)]; total != nil {
+			*total += count
+		}
+	}
+	if progress.SealedKey == nil {
+		progress.SealedKey = page.GetSealedKey()
+	}
+}

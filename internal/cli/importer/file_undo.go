@@ -1,0 +1,230 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	// maxListLength is the number of receipts in a page.
+	maxListLength = 10_000
+	// maxPrintedIDCount limits the purge IDs in a notice.
+	maxPrintedIDCount = 20
+)
+
+// fileUndo undoes the targets of an import. It marks each once a dry run has accepted a row that the target covers and no seal does.
+type fileUndo struct {
+	*Importer
+	loads []*fileLoad
+
+	mutex   sync.Mutex
+	pending []pendingTarget
+	// markedIDs has the purges of the other targets. Its elements are immutable.
+	markedIDs []string
+}
+
+type pendingTarget struct {
+	*UndoTarget
+	// spans is the result of ListSpans.
+	spans []keyspan.Span
+}
+
+func (target pendingTarget) containsKey(key []byte) bool {
+	index := sort.Search(len(target.spans), func(index int) bool { return target.spans[index].EndsAfter(key) })
+	return index < len(target.spans) && target.spans[index].ContainsKey(key)
+}
+
+// planFileUndo changes nothing. It drops the purges of targets that can remove no row of loads.
+func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarget, loads []*fileLoad) (*fileUndo, error) {
+	undo := &fileUndo{Importer: importer, loads: loads}
+	for _, target := range targets {
+		description := target.describe()
+		target.Purges = slices.DeleteFunc(target.Purges, func(purge *pb.Purge) bool { return !undo.isRelevant(purge) })
+		if len(target.Purges) == 0 {
+			importer.PrintNotice("%s lies outside the exported keys or precedes the as-of time, so it is not marked undone.", description)
+			continue
+		}
+		_, err := importer.CheckTarget(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		index := len(undo.pending)
+		if target.PolicyID != "" { // Stopping it may be denied, so that precedes the other marks.
+			index = 0
+		}
+		undo.pending = slices.Insert(undo.pending, index, pendingTarget{target, target.ListSpans()})
+	}
+	if count := len(undo.listAllIDs()); count > pb.MaxUndonePurgeCount {
+		return nil, newInputError("--undo names %d purges, above the limit of %d", count, pb.MaxUndonePurgeCount)
+	}
+	return undo, nil
+}
+
+func (target *UndoTarget) describe() string {
+	if target.PolicyID != "" {
+		return "Each purge of " + target.PolicyID
+	}
+	return "Purge " + target.Purges[len(target.Purges)-1].Id
+}
+
+// isRelevant reports whether purge may keep a row of the files from being loaded.
+func (undo *fileUndo) isRelevant(purge *pb.Purge) bool {
+	return slices.ContainsFunc(undo.loads, func(load *fileLoad) bool {
+		return purge.OverlapsSpan(load.span) && (load.options.FillsAbsentKeys || client.Timestamp(purge.CommitTimestamp) > load.options.AsOf)
+	})
+}
+
+// listAllIDs returns the distinct purges of all targets. The caller holds mutex, or is the only goroutine.
+func (undo *fileUndo) listAllIDs() []string {
+	purgeIDs := slices.Clone(undo.markedIDs)
+	for _, target := range undo.pending {
+		for _, purge := range target.Purges {
+			purgeIDs = append(purgeIDs, purge.Id)
+		}
+	}
+	slices.Sort(purgeIDs)
+	return slices.Compact(purgeIDs)
+}
+
+// holdHistory keeps the point deletes that the targets hide, which a job does not. The caller must call release.
+func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) (release func(isInterrupted bool), _ error) {
+	var spans []keyspan.Span
+	var oldest *fileLoad
+	for _, load := range undo.loads {
+		for _, target := range undo.pending {
+			if held := GetHull(target.spans).Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
+				spans = append(spans, held)
+				if oldest == nil || load.options.AsOf < oldest.options.AsOf {
+					oldest = load
+				}
+			}
+		}
+	}
+	if oldest == nil {
+		return func(bool) {}, nil
+	}
+	_, release, err := undo.HoldHistory(ctx, GetHull(spans), oldest.options.AsOf)
+	if errors.Is(err, client.ErrBelowGCThreshold) && hasJob { // The job suffices for a purge whose cutoff precedes it.
+		return func(bool) {}, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
+	}
+	return release, nil
+}
+
+// loadRows is a loadFunc.
+func (undo *fileUndo) loadRows(ctx context.Context, rows []client.Row, options client.LoadOptions) (_ client.LoadResult, err error) {
+	options.UndonePurgeIDs, err = undo.markCoveringTargets(ctx, rows, options)
+	if err != nil {
+		return client.LoadResult{}, err
+	}
+	return undo.Cluster.Load(ctx, rows, options)
+}
+
+// markCoveringTargets marks the targets that rows need, and returns the IDs of all purges that are marked by then.
+func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row, options client.LoadOptions) ([]string, error) {
+	undo.mutex.Lock()
+	defer undo.mutex.Unlock()
+	findCoveringTarget := func() int {
+		return slices.IndexFunc(undo.pending, func(target pendingTarget) bool {
+			return slices.ContainsFunc(rows, func(row client.Row) bool { return target.containsKey(row.Key) })
+		})
+	}
+	if findCoveringTarget() >= 0 && undo.hasDryRuns() {
+		options.IsDryRun, options.UndonePurgeIDs = true, undo.listAllIDs()
+		result, err := undo.Cluster.Load(ctx, rows, options)
+		if err != nil {
+			return nil, err
+		}
+		rows = listUnsealedRows(rows, result.Results)
+	}
+	for index := findCoveringTarget(); index >= 0; index = findCoveringTarget() {
+		target := undo.pending[index].UndoTarget
+		err := undo.stopTarget(ctx, target, undo.isRelevant)
+		if err == nil {
+			_, err = undo.markTarget(ctx, target, false)
+		}
+		if err != nil {
+			return nil, err
+		}
+		markedIDs := slices.Clone(undo.markedIDs)
+		for _, purge := range target.Purges {
+			markedIDs = append(markedIDs, purge.Id)
+		}
+		slices.Sort(markedIDs)
+		undo.markedIDs, undo.pending = slices.Compact(markedIDs), slices.Delete(undo.pending, index, index+1)
+	}
+	return undo.markedIDs, nil
+}
+
+// listUnsealedRows returns the rows whose keys are not sealed. Of a repeated key, only one row has that result.
+func listUnsealedRows(rows []client.Row, results []pb.LoadResult) []client.Row {
+	isSealed := map[string]bool{}
+	for index, result := range results {
+		if result == pb.LoadResult_LOAD_RESULT_SEALED {
+			isSealed[string(rows[index].Key)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row client.Row) bool { return isSealed[string(row.Key)] })
+}
+
+// reportResult runs after the last load, and adds the marks to its error.
+func (undo *fileUndo) reportResult(ctx context.Context, progress Progress, err error) error {
+	if err != nil && len(undo.markedIDs) > 0 {
+		return fmt.Errorf("%w; these purges are marked undone: %s", err, FormatIDs(undo.markedIDs))
+	} else if err != nil {
+		return err
+	}
+	for _, target := range undo.pending {
+		undo.PrintNotice("%s covers no unsealed row of the files, so it is not marked undone.", target.describe())
+	}
+	if progress.Purged > 0 {
+		undo.printUnnamedPurges(ctx)
+	}
+	return nil
+}
+
+// printUnnamedPurges names the recent purges that may have left rows out, although their state suggests that they no longer apply.
+func (undo *fileUndo) printUnnamedPurges(ctx context.Context) {
+	var spans []keyspan.Span
+	options := client.ListPurgesOptions{CommittedAfter: hlc.MaxTimestamp, Limit: maxListLength}
+	for _, load := range undo.loads {
+		spans, options.CommittedAfter = append(spans, load.span), min(options.CommittedAfter, load.options.AsOf)
+	}
+	hull := convertSpan(GetHull(spans))
+	options.Span = &hull
+	page, _ := undo.Cluster.ListPurges(ctx, options) // The import has succeeded, and its user may lack the right to this.
+	var purgeIDs []string
+	for _, purge := range page.GetPurges() {
+		if isMarked(purge) && undo.isRelevant(purge) && !slices.Contains(undo.markedIDs, purge.Id) {
+			purgeIDs = append(purgeIDs, purge.Id)
+		}
+	}
+	undo.PrintUnnamedPurges(purgeIDs)
+}
+
+// PrintUnnamedPurges tells the operator that purgeIDs apply to a load, unless there are none.
+func (importer *Importer) PrintUnnamedPurges(purgeIDs []string) {
+	if len(purgeIDs) > 0 {
+		importer.PrintNotice("These purges are undone or given up, but leave their rows out unless --undo names them: %s.", FormatIDs(purgeIDs))
+	}
+}
+
+// FormatIDs lists the first of purgeIDs.
+func FormatIDs(purgeIDs []string) string {
+	text := strings.Join(purgeIDs[:min(len(purgeIDs), maxPrintedIDCount)], ", ")
+	if len(purgeIDs) > maxPrintedIDCount {
+		text += fmt.Sprintf(" and %d more", len(purgeIDs)-maxPrintedIDCount)
+	}
+	return text
+}

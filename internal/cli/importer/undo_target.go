@@ -1,0 +1,153 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+// A mark is final, and a policy's change lasts. So every undo resolves its targets, checks whatever could refuse it,
+// asks, and keeps the history. Only then does it stop their policies, mark their purges, and load.
+
+// UndoTarget has the purges that one reference names.
+type UndoTarget struct {
+	// Purges are oldest first.
+	Purges []*pb.Purge
+	// PolicyID is set if the reference is the ID of a retention policy.
+	PolicyID string
+}
+
+// FindPolicyTarget returns the purges of a policy. It fails if there is none.
+func (importer *Importer) FindPolicyTarget(ctx context.Context, policyID string) (*UndoTarget, error) {
+	commit, _ := pb.ParsePolicyID(policyID)
+	options := client.ListPurgesOptions{CommittedAfter: commit, WaitsForReceipts: true}
+	purges, err := importer.listPurges(ctx, options, func(purge *pb.Purge) bool { return purge.PolicyId == policyID })
+	switch {
+	case err != nil:
+	case len(purges) > pb.MaxUndonePurgeCount:
+		err = newInputError("%s has more receipts than the %d that one load can undo", policyID, pb.MaxUndonePurgeCount)
+	case len(purges) == 0:
+		err = newInputError("no receipt has the policy ID %s; 'tidemark retention set' changes a policy", policyID)
+	}
+	return &UndoTarget{Purges: purges, PolicyID: policyID}, err
+}
+
+// FindNamedTarget returns purge, which owns its name, and the runs with that name that a recovery has given up.
+func (importer *Importer) FindNamedTarget(ctx context.Context, purge *pb.Purge) (*UndoTarget, error) {
+	span := convertSpan(purge.ListCoveredSpans()[0].GetKeySpan())
+	options := client.ListPurgesOptions{Span: &span, PageToken: purge.Id}
+	if len(purge.Spans) > 0 { // All runs have this cutoff.
+		options.CommittedAfter = client.Timestamp(max(purge.Cutoff, 1) - 1)
+	}
+	earlier, err := importer.listPurges(ctx, options, func(other *pb.Purge) bool { return other.Name == purge.Name && isMarked(other) })
+	return &UndoTarget{Purges: append(earlier, purge)}, err
+}
+
+func isMarked(purge *pb.Purge) bool {
+	return purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP || purge.State == pb.PurgeState_PURGE_STATE_UNDONE
+}
+
+// listPurges returns the selected receipts, oldest first. It stops once it has more than one load can undo.
+func (importer *Importer) listPurges(ctx context.Context, options client.ListPurgesOptions, isSelected func(*pb.Purge) bool,
+) (purges []*pb.Purge, _ error) {
+	for options.Limit = maxListLength; ; {
+		page, err := importer.Cluster.ListPurges(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		purges = append(purges, slices.DeleteFunc(page.Purges, func(purge *pb.Purge) bool { return !isSelected(purge) })...)
+		if options.PageToken = page.NextPageToken; options.PageToken == "" || len(purges) > pb.MaxUndonePurgeCount {
+			slices.Reverse(purges)
+			return purges, nil
+		}
+	}
+}
+
+// ListSpans returns the spans and keys of the purges, disjoint and in key order.
+func (target *UndoTarget) ListSpans() (spans []keyspan.Span) {
+	for _, purge := range target.Purges {
+		spans = append(spans, pb.ConvertSpans(purge.ListCoveredSpans())...)
+	}
+	return keyspan.Merge(spans)
+}
+
+// hasDryRuns is false during the upgrade from a release without them.
+func (importer *Importer) hasDryRuns() bool {
+	return version.UndoChecks.IsEnabled(importer.Routes.ClusterVersion)
+}
+
+// CheckTarget changes nothing, and fails if a mark would, or if a policy that target does not stop would remove its rows again.
+// It returns, by purge ID, what each mark would return now.
+func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (undoneIDs map[string][]string, _ error) {
+	if purge := target.Purges[0]; purge.PolicyId != target.PolicyID {
+		policy, err := importer.findPolicy(ctx, purge.PolicyId, GetHull(target.ListSpans()))
+		if err != nil {
+			return nil, err
+		} else if policy != nil {
+			return nil, pb.NewRunningPolicyError(purge.Id, purge.PolicyId)
+		}
+	}
+	if !importer.hasDryRuns() {
+		return nil, nil
+	}
+	return importer.markTarget(ctx, target, true)
+}
+
+// markTarget returns the result of each mark, by purge ID.
+func (importer *Importer) markTarget(ctx context.Context, target *UndoTarget, isDryRun bool) (undoneIDs map[string][]string, err error) {
+	undoneIDs, options := map[string][]string{}, client.UndoOptions{PolicyID: target.PolicyID, IsDryRun: isDryRun}
+	for _, purge := range slices.Backward(target.Purges) { // A later purge also covers the rows of the earlier ones.
+		undoneIDs[purge.Id], err = importer.Cluster.MarkPurgeUndoneWithOptions(ctx, purge.Id, options)
+		if err != nil {
+			return nil, fmt.Errorf("mark purge %s undone: %w", purge.Id, err)
+		}
+	}
+	return undoneIDs, nil
+}
+
+// findPolicy returns the current policy with that ID which overlaps span, or nil.
+func (importer *Importer) findPolicy(ctx context.Context, policyID string, span keyspan.Span) (*client.RetentionPolicy, error) {
+	for policy, err := range importer.Cluster.ListRetention(ctx, convertSpan(span)) {
+		if err != nil {
+			return nil, fmt.Errorf("look for the policy %s: %w", policyID, err)
+		} else if policy.ID == policyID {
+			return &policy, nil
+		}
+	}
+	return nil, nil
+}
+
+// StopPolicy makes the policy with that ID keep its rows forever, if it is current and overlaps span.
+func (importer *Importer) StopPolicy(ctx context.Context, policyID string, span keyspan.Span) error {
+	policy, err := importer.findPolicy(ctx, policyID, span)
+	if policy == nil {
+		return err
+	}
+	_, err = importer.Cluster.SetRetention(ctx, policy.Span, client.KeepForever, client.RetentionOptions{IfPolicyID: policyID})
+	if err != nil {
+		return fmt.Errorf("make %s keep its rows forever: %w", policyID, err)
+	}
+	importer.PrintNotice("The span of %s now keeps its rows forever, instead of for %s.", policyID, policy.Keep)
+	return nil
+}
+
+// stopTarget stops the policy of target, if it names one, and adds the selected purges that were not listed before.
+func (importer *Importer) stopTarget(ctx context.Context, target *UndoTarget, isSelected func(*pb.Purge) bool) error {
+	if target.PolicyID == "" {
+		return nil
+	}
+	err := importer.StopPolicy(ctx, target.PolicyID, GetHull(target.ListSpans()))
+	if err != nil {
+		return err
+	}
+	current, err := importer.FindPolicyTarget(ctx, target.PolicyID)
+	if err == nil {
+		target.Purges = slices.DeleteFunc(current.Purges, func(purge *pb.Purge) bool { return !isSelected(purge) })
+	}
+	return err
+}
