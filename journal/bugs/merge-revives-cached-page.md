@@ -14,11 +14,13 @@ omits the deletions below the source's threshold. `FINISH` raises the threshold 
 **Fix:** Both use the higher of the two thresholds, as every read does. Dropping the cached pages at `FINISH` was rejected, because it leaves `HasChanges`.
 The other state that outlasts a change of span was read for the same mistake:
 
-| State | Why it is valid after a merge |
+| State | After a merge |
 |---|---|
 | Visibility regions | A change of span discards them, and a copied version or tombstone limits them as any late one does. |
 | Recent changes of a feed, and version listings | They check the state's threshold. |
 | The check of a load | It checks the state's threshold. |
+| The search of a retention policy | A new merge generation repeats it. |
+| The time through which a load knows the receipts to be published | It is kept for the target, and then also covers the source's keys. That is wrong only for a purge that is stamped below it by a slow clock, and whose home shard then publishes nothing for a whole history. This was not reproduced or changed. |
 | The position of the copy | It was [not valid](merge-loses-restored-row.md). |
 | A node's list of shards | It was [not valid](snapshot-races-lagging-split.md). |
 
