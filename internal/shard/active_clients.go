@@ -6,10 +6,11 @@ import (
 	"unsafe"
 
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 const (
-	// maxSealedResultCount bounds what the next request of a sealed client decodes. A client with more results stays active.
+	// maxSealedResultCount bounds what the next request of a sealed client decodes. A client with more results stays active until a split.
 	maxSealedResultCount = 16
 	// An expiry seals minSegmentClientCount or more clients, because a sealed record takes a third of the memory of an active one.
 	minSegmentClientCount = 256
@@ -62,13 +63,13 @@ func (table *resultTable) sealClientsFrom(minClientCount int) {
 	table.clients, table.unsealableCount = retained, retained.count
 }
 
-// findClient returns the client's record, which may be empty, without activating it.
-func (table *resultTable) findClient(clientID uint64) *clientResults {
-	if client := table.clients.getClient(clientID); client != nil {
+// findClient returns the record of id's client without activating it. The record may be empty, or have only the result of id.
+func (table *resultTable) findClient(id tombstone.RequestID) *clientResults {
+	if client := table.clients.getClient(id.ClientID); client != nil {
 		return client
 	}
-	if slot, position := table.sealed.findRecord(clientID); slot != nil {
-		return slot.decodeClient(position)
+	if slot, position := table.sealed.findRecord(id.ClientID); slot != nil {
+		return slot.decodeRequestResult(position, id.Sequence)
 	}
 	return new(clientResults)
 }

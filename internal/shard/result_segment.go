@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,17 +20,32 @@ type resultSegment struct {
 	clientIDs []uint64
 	// offsets parallels clientIDs, and locates the length that precedes each record.
 	offsets []uint32
+	// largeRecords indexes the records with more than maxSealedResultCount results, by position. Only a split seals those.
+	largeRecords map[int]largeRecord
 	// These bound the timestamps of all request IDs in the records.
 	lowestRequestTimestamp, highestRequestTimestamp hlc.Timestamp
 	// lowestHashedTimestamp is the lowest timestamp of a result that has a value hash.
 	lowestHashedTimestamp hlc.Timestamp
 }
 
+// largeRecord lets a request find its result without decoding the whole record.
+type largeRecord struct {
+	lowestUnanswered uint64
+	// resultOffsets locates the length that precedes each result, in order of sequence.
+	resultOffsets []uint32
+}
+
+// resultsFieldNumber is that of shardpb.ClientResults.results.
+const resultsFieldNumber = 4
+
 func newResultSegment(stored *lsm.MetadataSegment) *resultSegment {
 	return &resultSegment{stored: stored, lowestRequestTimestamp: hlc.MaxTimestamp, lowestHashedTimestamp: hlc.MaxTimestamp}
 }
 
 func (segment *resultSegment) indexRecord(record *shardpb.ClientResults, offset int) {
+	if len(record.Results) > maxSealedResultCount {
+		segment.indexLargeRecord(record, offset)
+	}
 	segment.clientIDs, segment.offsets = append(segment.clientIDs, record.ClientId), append(segment.offsets, uint32(offset))
 	segment.lowestRequestTimestamp = min(segment.lowestRequestTimestamp, hlc.Timestamp(record.HighestRequestTimestamp))
 	segment.highestRequestTimestamp = max(segment.highestRequestTimestamp, hlc.Timestamp(record.HighestRequestTimestamp))
@@ -39,6 +55,30 @@ func (segment *resultSegment) indexRecord(record *shardpb.ClientResults, offset 
 			segment.lowestHashedTimestamp = min(segment.lowestHashedTimestamp, hlc.Timestamp(result.Timestamp))
 		}
 	}
+}
+
+func (segment *resultSegment) indexLargeRecord(record *shardpb.ClientResults, offset int) {
+	large := largeRecord{lowestUnanswered: record.LowestUnansweredSequence, resultOffsets: make([]uint32, 0, len(record.Results))}
+	_, lengthBytes := protowire.ConsumeVarint(segment.stored.Data[offset:])
+	for offset += lengthBytes; len(large.resultOffsets) < len(record.Results); {
+		number, _, size := protowire.ConsumeField(segment.stored.Data[offset:])
+		if number == resultsFieldNumber {
+			large.resultOffsets = append(large.resultOffsets, uint32(offset+protowire.SizeTag(number)))
+		}
+		offset += size
+	}
+	if segment.largeRecords == nil {
+		segment.largeRecords = map[int]largeRecord{}
+	}
+	segment.largeRecords[len(segment.clientIDs)] = large
+}
+
+func (segment *resultSegment) getMemoryBytes() int64 {
+	memoryBytes := len(segment.stored.Data) + sealedClientIndexBytes*len(segment.clientIDs)
+	for _, large := range segment.largeRecords {
+		memoryBytes += 4 * len(large.resultOffsets)
+	}
+	return int64(memoryBytes)
 }
 
 // encodeResultSegment takes records that are sorted by client ID.
@@ -80,11 +120,37 @@ func decodeResultSegment(stored *lsm.MetadataSegment) (*resultSegment, error) {
 // decodeClient returns a copy of the record at position.
 func (segment *resultSegment) decodeClient(position int) *clientResults {
 	var record shardpb.ClientResults
-	encoded, _ := protowire.ConsumeBytes(segment.stored.Data[segment.offsets[position]:])
-	if err := record.UnmarshalVT(encoded); err != nil {
-		panic(fmt.Sprintf("decode the validated client record at position %d: %v", position, err))
-	}
+	segment.decodeMessage(segment.offsets[position], record.UnmarshalVT)
 	return importClient(&record)
+}
+
+// decodeRequestResult is decodeClient, but may omit whatever findResult does not need for sequence.
+func (segment *resultSegment) decodeRequestResult(position int, sequence uint64) *clientResults {
+	large, isLarge := segment.largeRecords[position]
+	if !isLarge {
+		return segment.decodeClient(position)
+	}
+	decodeResult := func(offset uint32) *shardpb.WriteResult {
+		result := new(shardpb.WriteResult)
+		segment.decodeMessage(offset, result.UnmarshalVT)
+		return result
+	}
+	record := &shardpb.ClientResults{LowestUnansweredSequence: large.lowestUnanswered}
+	index, isFound := slices.BinarySearchFunc(large.resultOffsets, sequence, func(offset uint32, sequence uint64) int {
+		return cmp.Compare(decodeResult(offset).Sequence, sequence)
+	})
+	if isFound {
+		record.Results = append(record.Results, decodeResult(large.resultOffsets[index]))
+	}
+	return importClient(record)
+}
+
+// decodeMessage calls unmarshal with the message whose length is at offset.
+func (segment *resultSegment) decodeMessage(offset uint32, unmarshal func([]byte) error) {
+	encoded, _ := protowire.ConsumeBytes(segment.stored.Data[offset:])
+	if err := unmarshal(encoded); err != nil {
+		panic(fmt.Sprintf("decode the validated metadata segment at offset %d: %v", offset, err))
+	}
 }
 
 func importClient(record *shardpb.ClientResults) *clientResults {

@@ -205,7 +205,7 @@ func (sealed *sealedResults) shareSegments() (shared sealedResults) {
 func (sealed *sealedResults) getMemoryBytes() (memoryBytes int64) {
 	for slot := range sealed.listSlots {
 		if !slot.isInherited {
-			memoryBytes += int64(len(slot.stored.Data) + sealedClientIndexBytes*len(slot.clientIDs))
+			memoryBytes += slot.getMemoryBytes()
 		}
 	}
 	return memoryBytes

@@ -86,8 +86,8 @@ func TestSealingChangesNoAnswer(t *testing.T) {
 				}
 			}
 			ids = append(ids, id)
-			expectedResult, _ := expected.findResult(expected.findClient(id.ClientID), id)
-			actualResult, _ := actual.findResult(actual.findClient(id.ClientID), id)
+			expectedResult, _ := expected.findResult(expected.findClient(id), id)
+			actualResult, _ := actual.findResult(actual.findClient(id), id)
 			require.Equal(t, expectedResult, actualResult)
 			lowestUnanswered := id.Sequence * random.Uint64N(2)
 			applyRequest(&sibling, ids[random.IntN(len(ids))], 0, now)
@@ -138,7 +138,7 @@ func TestExpiryFreesTheIndexAndAsksForACheckpoint(t *testing.T) {
 	assert.InEpsilon(t, publishedBytes, table.sealed.unpublishedBytes, 0.01)
 	require.Len(t, table.sealed.groups, 1)
 	assert.Equal(t, 1, len(table.sealed.groups[0].slotIndexes))
-	result, _ := table.findResult(table.findClient(unexpired.ClientID), unexpired)
+	result, _ := table.findResult(table.findClient(unexpired), unexpired)
 	require.EqualValues(t, 7, result.timestamp)
 }
 
