@@ -28,7 +28,7 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 		service.names.ServeWrite(write, respond)
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
-	case write.Cutoff != 0 && request.Direct && len(write.Mutations) == 0 && write.Precondition == nil &&
+	case write.Cutoff != 0 && request.Direct && len(write.Mutations) == 0 && len(write.ListPreconditions()) == 0 &&
 		service.Limits.IsWithinLimitsOnLeader(write.RangeDeletes, hlc.Timestamp(write.Cutoff)):
 		serve(request, respond)
 	case write.Cutoff != 0:

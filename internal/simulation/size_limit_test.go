@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
 // The gateway is cut off while a row is written, and measures the purge before it has caught up.
@@ -42,4 +43,20 @@ func TestSizeLimitCountsRowsThatTheGatewayHasMissed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The commit on the shard of the first precondition would not show that the gateway still led the purged shard.
+func TestPurgeWithAnotherHomeShardIsNotMeasuredByAnUnconfirmedLeader(t *testing.T) {
+	t.Parallel()
+	scenario := startTwoShardScenario(t, 1)
+	gateway, write := scenario.machines[2], scenario.makePurge("", 8)
+	write.Cutoff = scenario.servePut(gateway, 8)
+	write.Preconditions = []*pb.Precondition{{Key: makeKey(1)}, {Key: makeKey(2)}}
+	scenario.isolateMachines(gateway)
+	require.NotNil(t, scenario.waitForCall(func(done func(*pb.Error)) {
+		gateway.process.Post(func() {
+			gateway.node.Purges.ServePurge(&pb.Request{Direct: true, Write: write}, func(response *pb.Response) { done(response.Error) },
+				func(*pb.Request, store.Responder) { done(nil) })
+		})
+	}), "the purge passed the size limit")
 }
