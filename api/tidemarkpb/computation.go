@@ -38,12 +38,15 @@ func (request *WriteRequest) IsExtended() bool {
 	return len(request.Preconditions) > 0 || request.Plan != nil
 }
 
+// ExtendedWriteFeatures names what version.ExtendedWrites enables, for error messages.
+const ExtendedWriteFeatures = "commit timestamps, adds and several preconditions"
+
 // CheckExtendedWrites returns an INVALID_ARGUMENT error unless clusterVersion has version.ExtendedWrites.
 func CheckExtendedWrites(clusterVersion uint32) *Error {
 	if version.ExtendedWrites.IsEnabled(clusterVersion) {
 		return nil
 	}
-	return NewInvalidError("commit timestamps, adds and several preconditions need cluster version %d: finalize the upgrade", version.ExtendedWrites)
+	return NewInvalidError("%s need cluster version %d: finalize the upgrade", ExtendedWriteFeatures, version.ExtendedWrites)
 }
 
 // ListPreconditions returns the write's preconditions from either field.

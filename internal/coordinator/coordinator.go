@@ -50,6 +50,8 @@ type Options struct {
 	// Routes holds the data shards, and SystemRoutes the system shards. The coordinator
 	// adds the routes that it learns from responses.
 	Routes, SystemRoutes *routing.Cache
+	// CheckPeer fails for a node whose shard requests must be refused.
+	CheckPeer func(identity.NodeID) *pb.Error
 }
 
 // Stats counts a coordinator's work.

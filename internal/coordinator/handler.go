@@ -32,9 +32,13 @@ type shardHandler struct {
 	trace stagetrace.Trace
 }
 
-func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *coordinatorpb.ShardRequest,
+func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request *coordinatorpb.ShardRequest,
 	respond func(*coordinatorpb.ShardResponse),
 ) {
+	if refusal := coordinator.options.CheckPeer(from); refusal != nil {
+		respond(&coordinatorpb.ShardResponse{Error: refusal})
+		return
+	}
 	store := coordinator.options.Store
 	handler := &shardHandler{coordinator: coordinator, request: request, respond: respond}
 	handler.shardID = store.FindShardIn(request.IsSystem, request.Key)

@@ -262,11 +262,6 @@ func (directory *Directory) hasSequence(sequence uint64) bool { return directory
 // IsLeader reports whether this node runs the service.
 func (directory *Directory) IsLeader() bool { return directory.service != nil }
 
-// GetClusterVersion returns the finalized cluster version.
-func (directory *Directory) GetClusterVersion() uint32 {
-	return max(directory.catalog.GetCluster().GetVersion(), version.FirstClusterVersion)
-}
-
 // GetErasedThrough returns a timestamp such that no file on any node holds a version that is
 // hidden or shadowed at it.
 func (directory *Directory) GetErasedThrough() hlc.Timestamp {

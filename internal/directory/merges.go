@@ -35,13 +35,12 @@ func (directory *Directory) newMergeService() *merge.Service {
 // MergeShard merges source into the shard before it, and waits up to mergeWaitTime for this node's routes to show that.
 // rolesCheck may be nil.
 func (directory *Directory) MergeShard(source *pb.ShardDescriptor, rolesCheck *Change, done func(*pb.MergeShardResponse, *pb.Error)) {
-	switch {
+	switch refusal := directory.CheckGate(version.ShardMerges, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "merges"); {
 	case len(source.GetStart()) == 0 || source.Id == 0:
 		done(nil, newInvalidError("source has ID %d and a start key of %d bytes, expected a shard other than the first",
 			source.GetId(), len(source.GetStart())))
-	case !version.ShardMerges.IsEnabled(directory.GetClusterVersion()):
-		done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the cluster version is %d, and merges need %d: finalize the upgrade",
-			directory.GetClusterVersion(), version.ShardMerges))
+	case refusal != nil:
+		done(nil, refusal)
 	case rolesCheck != nil:
 		directory.RecordChange(rolesCheck, func(failure *pb.Error) {
 			if failure != nil {

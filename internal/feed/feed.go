@@ -83,9 +83,8 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 			"the feed began on cluster %d, and this is cluster %d: discard the copy", request.ClusterId, uint64(options.ClusterID)))
 		return
 	}
-	if clusterVersion := options.Directory.GetClusterVersion(); !version.ChangeFeeds.IsEnabled(clusterVersion) {
-		feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-			"the cluster version is %d, and feeds need %d: finalize the upgrade", clusterVersion, version.ChangeFeeds))
+	if failure := options.Directory.CheckGate(version.ChangeFeeds, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "feeds"); failure != nil {
+		feed.endWithFailure(failure)
 		return
 	}
 	if failure := feed.service.checkConnectivity(); failure != nil {

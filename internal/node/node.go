@@ -98,8 +98,6 @@ type Node struct {
 	// Routes has the data shards, and SystemRoutes the system shards.
 	Routes, SystemRoutes *routing.Cache
 	recovery             recovery.NodeState
-	// acceptsExtendedWrites caches a gate, which never closes.
-	acceptsExtendedWrites bool
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -134,6 +132,7 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
+		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
@@ -220,8 +219,8 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
-	if !node.acceptsExtendedWrites {
-		refusal := node.checkExtendedWrite(request.Write)
+	if request.Write.IsExtended() { // A leader of an earlier release would ignore the write's fields.
+		refusal := node.Directory.CheckGate(version.ExtendedWrites, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ExtendedWriteFeatures)
 		if refusal != nil {
 			respond(&pb.Response{Error: refusal})
 			return
@@ -238,16 +237,6 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 	} else {
 		node.serveRequest(request, respond)
 	}
-}
-
-// checkExtendedWrite refuses a write whose fields a leader of the previous release would ignore. write may be nil.
-func (node *Node) checkExtendedWrite(write *pb.WriteRequest) *pb.Error {
-	clusterVersion := node.Directory.GetClusterVersion()
-	node.acceptsExtendedWrites = version.ExtendedWrites.IsEnabled(clusterVersion)
-	if write.IsExtended() {
-		return pb.CheckExtendedWrites(clusterVersion)
-	}
-	return nil
 }
 
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {

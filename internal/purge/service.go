@@ -86,7 +86,7 @@ func New(options Options) *Service {
 	})
 	service.Retention = &retention.Service{
 		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
-		GetClusterVersion: options.Directory.GetClusterVersion,
+		CheckGate: options.Directory.CheckGate,
 	}
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,

@@ -40,6 +40,9 @@ func (service *Service) observeSettings(value []byte) {
 
 func (service *Service) getConfiguredLimits() *shardpb.PurgeLimits {
 	version := service.options.Directory.GetSettingVersion(SettingName)
+	if version.Sequence == 0 && !service.options.Directory.IsSynced() {
+		version = nil // The defaults stand for a setting that the node may not have received, so any shard's limits are newer.
+	}
 	return &shardpb.PurgeLimits{Version: version, MaxBytes: service.settings.MaxBytes, MaxShardCount: service.settings.MaxShardCount}
 }
 

@@ -18,19 +18,17 @@ import (
 
 // Service changes policies for the calls that its node receives. It belongs to the node's loop.
 type Service struct {
-	Clock             *hlc.Clock
-	Coordinator       *coordinator.Coordinator
-	Seals             *seal.Service
-	Limits            *limit.Checker
-	GetClusterVersion func() uint32
+	Clock       *hlc.Clock
+	Coordinator *coordinator.Coordinator
+	Seals       *seal.Service
+	Limits      *limit.Checker
+	// CheckGate is that of directory.Directory.
+	CheckGate func(gate version.Gate, code pb.ErrorCode, features string) *pb.Error
 }
 
 // CheckEnabled fails until the cluster has the version of retention policies.
 func (service *Service) CheckEnabled() *pb.Error {
-	if actual := service.GetClusterVersion(); !version.RetentionPolicies.IsEnabled(actual) {
-		return pb.NewInvalidError("the cluster version is %d, and retention policies need %d: finalize the upgrade", actual, version.RetentionPolicies)
-	}
-	return nil
+	return service.CheckGate(version.RetentionPolicies, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "retention policies")
 }
 
 // Change is one call that sets or removes a policy.

@@ -28,8 +28,8 @@ func (service *diagnosisService) ListBusiestPrefixes(ctx context.Context, reques
 // ListBusiestPrefixes implements the method of that name.
 func (server *Server) ListBusiestPrefixes(ctx context.Context, request *pb.ListBusiestPrefixesRequest) (*pb.ListBusiestPrefixesResponse, error) {
 	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.ListBusiestPrefixesResponse, *pb.Error)) {
-		if actual := server.Node.Directory.GetClusterVersion(); !version.RequestSamples.IsEnabled(actual) {
-			done(nil, pb.NewInvalidError("the cluster version is %d, and sampling needs %d: finalize the upgrade", actual, version.RequestSamples))
+		if refusal := server.Node.Directory.CheckGate(version.RequestSamples, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "samples"); refusal != nil {
+			done(nil, refusal)
 		} else {
 			server.Node.HotSpans.ListBusiestPrefixes(request, done)
 		}

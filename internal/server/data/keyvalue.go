@@ -113,7 +113,11 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 		stored := server.GetIdentity()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate()}
-		response.ClusterVersion = server.Node.Directory.GetClusterVersion()
+		var failure *pb.Error
+		if response.ClusterVersion, failure = server.Node.Directory.FindClusterVersion(); failure != nil {
+			done(nil, failure)
+			return
+		}
 		for _, plan := range server.Node.Directory.GetRecoveries() {
 			response.PredecessorClusterIds = append(response.PredecessorClusterIds, plan.PredecessorId)
 			response.PredecessorEndTimestamps = append(response.PredecessorEndTimestamps, plan.StartTimestamp)
