@@ -9,7 +9,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A shard has no leader or too few working disks, so its keys cannot be read or written. Run tidemark status.
+          summary: A shard has no leader or too few working disks, or is being restored, so its keys cannot be read or written. Run tidemark status.
       - alert: TidemarkShardUnderReplicated
         expr: sum by (job) (tidemark_under_replicated_shards) > 0
         for: 15m

@@ -197,6 +197,7 @@ func TestDamagedFileIsNamedAndNoPartialRestoreServes(t *testing.T) {
 	}
 	require.Contains(t, target.requireExit(exitUnavailable, "get", "a", "--timeout", "10s").stderr, "until the restore is complete")
 	target.waitForOutput("status", "is restored: stopped")
+	require.Regexp(t, "(?s)^UNAVAILABLE.*closed until the restore", target.requireExit(exitUnavailable, "status", "--check").stdout)
 	require.NotEqual(t, exitSuccess, target.runWithInput("", "put", "b", "value", "--timeout", "1s").exitCode)
 	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
 	require.Equal(t, source.exportLines("--start", "a", "--end", "b"), target.exportLines("--start", "a", "--end", "b"))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/plural"
 )
 
 // isJSON reports whether --output is json.
@@ -155,10 +156,7 @@ func formatByteCount(byteCount uint64) string { return humanize.IBytes(byteCount
 
 // formatCount prints a count with its noun, such as "1 shard" or "9,000 shards".
 func formatCount[T ~int | ~uint32 | ~uint64](count T, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return humanize.Comma(int64(count)) + " " + noun
+	return plural.FormatCount(count, noun)
 }
 
 func newTableWriter(output io.Writer) *tabwriter.Writer {

@@ -262,21 +262,25 @@ func (app *app) getSurveyedStatus(ctx context.Context, survey *recovery.Survey, 
 	}
 	for deadline := time.Now().Add(app.timeout); ; time.Sleep(recoveryPollInterval) {
 		cluster, err := app.getClusterStatus(ctx, admin)
-		if err != nil || !awaitsLeaders || cluster.IsAvailable && cluster.Directory.IsAvailable || time.Now().After(deadline) {
+		if err != nil || !awaitsLeaders || cluster.HasStarted() || time.Now().After(deadline) {
 			return cluster, err
 		}
 	}
 }
 
-// checkRecovered tolerates a directory that is only electing its leader.
+// checkRecovered tolerates a system shard that is only electing its leader.
 func checkRecovered(cluster *pb.ClusterStatus) error {
-	if !cluster.IsAvailable {
+	if !cluster.IsAvailable && !cluster.HasStarted() {
 		return newExitError(exitUnavailable, "%s still cannot serve", formatCount(cluster.UnavailableShardCount, "shard"))
 	}
-	directory := cluster.Directory
-	if !directory.IsAvailable &&
-		(directory.NeedsRecovery || len(directory.MissingNodeIds) > 0 || len(directory.Route.GetShard().GetReplicas()) == 0) {
+	isDown := func(shard *pb.ShardStatus) bool {
+		return !shard.IsAvailable && (shard.NeedsRecovery || len(shard.MissingNodeIds) > 0 || len(shard.Route.GetShard().GetReplicas()) == 0)
+	}
+	if isDown(cluster.Directory) {
 		return newExitError(exitUnavailable, "the directory still cannot serve")
+	}
+	if slices.ContainsFunc(cluster.Shards, func(shard *pb.ShardStatus) bool { return shard.Route.Shard.GetShardID().IsSystem() && isDown(shard) }) {
+		return newExitError(exitUnavailable, "a shard of receipts still cannot serve")
 	}
 	return nil
 }

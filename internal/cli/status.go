@@ -56,10 +56,8 @@ func newStatusCommand(app *app) *cobra.Command {
 			if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
 				return err
 			}
-			if isCheck && !cluster.IsAvailable {
-				return newExitError(exitUnavailable, "%d of %s are unavailable", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
-			} else if isCheck && !cluster.Directory.IsAvailable {
-				return newExitError(exitUnavailable, "the directory is unavailable")
+			if _, reason := cluster.GetVerdict(); isCheck && !cluster.IsFullyAvailable() {
+				return newExitError(exitUnavailable, "%s", reason)
 			}
 			return nil
 		},
@@ -69,21 +67,12 @@ func newStatusCommand(app *app) *cobra.Command {
 }
 
 func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) {
-	switch {
-	case cluster.IsAvailable && !cluster.Directory.IsAvailable:
-		fmt.Fprint(writer, "DEGRADED: the directory cannot serve, so no repair, named purge, hold or export starts.\n\n")
-	case cluster.IsAvailable && cluster.PutRefusingShardCount == 0:
-		fmt.Fprintf(writer, "AVAILABLE: every shard serves reads and writes. Tolerates %s.\n\n",
-			formatCount(cluster.ToleratedFailureCount, "more node failure"))
-	case cluster.IsAvailable:
-		fmt.Fprintf(writer, "DEGRADED: %d of %s refuse puts.\n\n", cluster.PutRefusingShardCount, formatCount(cluster.ShardCount, "shard"))
-	default:
-		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
-		if cluster.UnavailableShardCount < cluster.ShardCount {
-			fmt.Fprintln(writer, "On the other shards, only keys of an unfinished write or purge that also covers one of these wait.")
-		}
-		fmt.Fprintln(writer)
+	verdict, reason := cluster.GetVerdict()
+	fmt.Fprintf(writer, "%s: %s.\n", verdict, reason)
+	if !cluster.IsAvailable && cluster.UnavailableShardCount < cluster.ShardCount {
+		fmt.Fprintln(writer, "On the other shards, only keys of an unfinished write or purge that also covers one of these wait.")
 	}
+	fmt.Fprintln(writer)
 	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return node.DescribeState() == "up" })
 	directoryState := "available"
 	if !cluster.Directory.IsAvailable {

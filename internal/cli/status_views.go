@@ -19,7 +19,7 @@ func countAnsweringNodes(cluster *pb.ClusterStatus) (count int) {
 // findWidestView returns the status from the endpoint that reaches the most nodes, if first shows an outage that a
 // partition of its own node can explain. Endpoints that fail are ignored.
 func (connection *failoverConnection) findWidestView(ctx context.Context, first *pb.ClusterStatus) *pb.ClusterStatus {
-	if len(connection.endpoints) == 1 || first.IsAvailable && first.Directory.GetIsAvailable() || countAnsweringNodes(first) == len(first.Nodes) {
+	if len(connection.endpoints) == 1 || first.IsFullyAvailable() || countAnsweringNodes(first) == len(first.Nodes) {
 		return first
 	}
 	ctx, err := connection.attachCluster(ctx)

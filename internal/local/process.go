@@ -234,7 +234,7 @@ func (cluster *Cluster) WaitUntilAvailable(ctx context.Context) error {
 	reason := "it has not answered"
 	for {
 		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
-		if status.GetIsAvailable() && status.Directory.IsAvailable {
+		if status.HasStarted() {
 			return nil
 		} else if err == nil {
 			reason = fmt.Sprintf("%d of %d shards cannot serve, and the directory reports %q", status.UnavailableShardCount, status.ShardCount, status.Directory.Explanation)

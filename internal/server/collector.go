@@ -73,7 +73,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
 	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
-	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader, or lead without a quorum of working disks.", float64(sample.leaderlessCount))
+	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader, or lead a shard that is closed or lacks a quorum of working disks.", float64(sample.leaderlessCount))
 	emitGauge("offline_shards", "On the directory's leader: shards none of whose nodes reports.", float64(sample.offlineShardCount))
 	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live, verified voter with a working disk.", float64(sample.underReplicatedCount))
 	emitGauge("replication_lag_seconds", "The longest time that a replica takes to apply a committed entry, or 0 below one second.",
@@ -154,7 +154,8 @@ func (server *Server) sampleNode() nodeSample {
 		if replica.IsLeader && (replica.CountHealthyVoters() < replica.Descriptor.CountVoters() || node.Store.Disk.GetDiskFault() != "") {
 			sample.underReplicatedCount++
 		}
-		if replica.IsLeader && !replica.HasHealthyQuorum(node.Store.Disk.GetDiskFault() != "") {
+		isClosed := node.Store.GetClientRefusal(replica.Descriptor.GetShardID()) != ""
+		if replica.IsLeader && (isClosed || !replica.HasHealthyQuorum(node.Store.Disk.GetDiskFault() != "")) {
 			sample.leaderlessCount++
 		}
 	}

@@ -18,9 +18,12 @@ func TestConsoleFindsNoReceiptForANameThatNeverRan(t *testing.T) {
 	page.openURL(node.GetURL())
 	page.waitForText("#purges", "No purge has a receipt")
 	purgeID := commitRetentionPurge(t, pb.NewKeyValueClient(dialNode(t, node)), "everything", keyspan.Span{})
-	require.NotContains(t, page.searchPurges("everything ", purgeID, "purged rows erased"), "No purge has")
+	page.searchPurges("everything ", purgeID, "purged rows erased")
+	page.waitForText("#unidentified[hidden]", "No purge has")
 	for _, query := range []string{"acme/", `prefix "acme"`, "12,general"} {
 		require.NotContains(t, page.searchPurges("ticket-17", "no purge has this name"), purgeID)
-		page.searchPurges(query, purgeID, "No purge has this name or ID; these overlap")
+		page.waitForText("#unidentified[hidden]", "No purge has")
+		page.searchPurges(query, purgeID)
+		page.waitForText("#unidentified:not([hidden])", "No purge has this name or ID")
 	}
 }

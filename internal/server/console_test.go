@@ -76,7 +76,7 @@ func TestConsoleShowsAvailabilityAndLoad(t *testing.T) {
 	page.waitForText("#health", `^Available Every`)
 
 	require.NoError(t, cluster.Nodes[1].Kill())
-	page.waitForText("#health.bad", `^Available, at risk`)
+	page.waitForText("#health.bad", `^Available Every shard.*Tolerates 0 more`)
 	require.NoError(t, cluster.Nodes[2].Kill())
 	text := page.waitForText("body", `Unavailable 2 of 2 shards cannot serve`, `Unavailable shards\s+2`, `no quorum: 1 of 3 voters answer`,
 		`Purges cannot be listed`)

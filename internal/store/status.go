@@ -105,3 +105,11 @@ func (store *Store) HasReplicas() bool {
 
 // GetBudgets returns the node's limits.
 func (store *Store) GetBudgets() Budgets { return store.options.Budgets }
+
+// GetClientRefusal returns why the local replica refuses every request of a client, or an empty string.
+func (store *Store) GetClientRefusal(id identity.ShardID) string {
+	if local := store.shardsByID[id]; local.isRunning() && local.replica.GetState().IsRestoring() {
+		return "closed until the restore is complete"
+	}
+	return store.Repair.GetClientRefusal(id)
+}

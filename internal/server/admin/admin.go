@@ -143,7 +143,7 @@ func (server *Server) GetClusterStatus(ctx context.Context, request *pb.GetClust
 	var wasUnavailable map[uint64]bool
 	for sampleCount := 1; ; sampleCount++ {
 		cluster, err := server.sampleCluster(ctx, request)
-		if err != nil || cluster.IsAvailable && cluster.Directory.IsAvailable || sampleCount == maxSampleCount {
+		if err != nil || cluster.IsFullyAvailable() || sampleCount == maxSampleCount {
 			return cluster, err
 		}
 		isUnavailable := map[uint64]bool{}
@@ -262,7 +262,7 @@ func (server *Server) DescribeReplicas() *pb.NodeStatus {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		replica.PutRefusal = server.Node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
-		replica.ClientRefusal = server.Node.Store.Repair.GetClientRefusal(replica.Route.Shard.GetShardID())
+		replica.ClientRefusal = server.Node.Store.GetClientRefusal(replica.Route.Shard.GetShardID())
 		replica.DiskFault = server.Node.Store.Disk.GetDiskFault()
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes

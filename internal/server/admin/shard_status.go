@@ -65,7 +65,9 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
 		if shard.Explanation != "" && route.Shard.GetShardID() != identity.DirectoryShardID {
 			cluster.Shards = append(cluster.Shards, shard)
-			cluster.UnderReplicatedShardCount++
+			if shard.IsAvailable {
+				cluster.UnderReplicatedShardCount++
+			}
 		}
 	}
 	for _, segment := range routes.GetSegments(keyspan.Span{}) {

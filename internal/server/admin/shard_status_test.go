@@ -125,3 +125,20 @@ func TestVoterCountsBelowTheReplicationFactorAreNamed(t *testing.T) {
 	require.Regexp(t, `^the cluster has 4 nodes, so each shard has fewer than 5 replicas.*\|.*1 shard with 3 of 5 voters[^|]*$`,
 		strings.Join(warnings, "|"))
 }
+
+func TestVerdictCountsAShardOfReceipts(t *testing.T) {
+	for states, expected := range map[string]pb.Verdict{"LFF--": pb.VerdictAvailable, "FF---": pb.VerdictDegraded} {
+		nodes := newNodes(newDescriptor(2, "", "", "VVVVV"), "LFFFF")
+		receiptShard := newDescriptor(uint64(identity.DirectoryShardID.MakeChildID(3)), "m", "", "VVVVV")
+		for _, others := range [][]*pb.NodeStatus{newNodes(newDescriptor(1, "", "m", "VVVVV"), "LFFFF"), newNodes(receiptShard, states)} {
+			for index, other := range others {
+				nodes[index].Replicas = append(nodes[index].Replicas, other.Replicas...)
+			}
+		}
+		cluster := summarizeCluster(nodes, nil, nil, false)
+		actual, _ := cluster.GetVerdict()
+		require.Equal(t, expected, actual)
+		require.Equal(t, expected == pb.VerdictAvailable, cluster.IsFullyAvailable())
+		require.Equal(t, expected == pb.VerdictAvailable, cluster.UnderReplicatedShardCount == 1)
+	}
+}

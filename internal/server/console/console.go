@@ -51,12 +51,12 @@ type console struct {
 type consoleState struct {
 	ClusterID             uint64           `json:"cluster_id,string"`
 	NodeID                uint32           `json:"node_id"`
-	IsAvailable           bool             `json:"is_available"`
+	Verdict               pb.Verdict       `json:"verdict"`
+	Reason                string           `json:"reason"`
 	ToleratedFailureCount uint32           `json:"tolerated_failure_count"`
 	ShardCount            uint32           `json:"shard_count"`
 	UnavailableCount      uint32           `json:"unavailable_shard_count"`
 	UnderReplicatedCount  uint32           `json:"under_replicated_shard_count"`
-	PutRefusingCount      uint32           `json:"put_refusing_shard_count"`
 	DirectoryProblem      string           `json:"directory_problem"`
 	Nodes                 []consoleNode    `json:"nodes"`
 	Problems              []consoleProblem `json:"problems"`
@@ -179,11 +179,12 @@ func (console *console) getState(ctx context.Context) ([]byte, error) {
 
 // describeCluster computes rates from the difference to previous, which may be nil.
 func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (*consoleState, chartPoint) {
-	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId, IsAvailable: cluster.IsAvailable,
+	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId,
 		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
 		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount,
-		PutRefusingCount: cluster.PutRefusingShardCount, Warnings: cluster.Warnings, HasCurrentPoint: previous != nil,
+		Warnings: cluster.Warnings, HasCurrentPoint: previous != nil,
 		BackupAge: cluster.DescribeBackupAge(), Feeds: cluster.DescribeFeeds()}
+	state.Verdict, state.Reason = cluster.GetVerdict()
 	if !cluster.Directory.IsAvailable {
 		state.DirectoryProblem = cluster.Directory.Explanation
 	}
@@ -249,8 +250,13 @@ func sampleShards(cluster *pb.ClusterStatus) map[uint64]shardSample {
 func listHotShards(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (hot []consoleShard) {
 	samples, previousSamples := sampleShards(cluster), sampleShards(previous)
 	rates := map[uint64]float64{}
+	wasListed := map[uint64]bool{}
+	for _, shard := range previous.GetShards() {
+		wasListed[shard.Route.Shard.Id] = true
+	}
 	for id, sample := range samples {
-		if earlier := previousSamples[id]; maps.Equal(earlier.bootIDs, sample.bootIDs) && earlier.requestCount <= sample.requestCount {
+		earlier, isNew := previousSamples[id], len(wasListed) > 0 && !wasListed[id] // The child of a split counts from zero.
+		if isNew || maps.Equal(earlier.bootIDs, sample.bootIDs) && earlier.requestCount <= sample.requestCount {
 			rates[id] = float64(sample.requestCount-earlier.requestCount) / elapsed.Seconds()
 		}
 	}

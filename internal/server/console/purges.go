@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -35,6 +36,11 @@ type consolePurge struct {
 	IsErased               bool   `json:"is_erased"`
 	// FinalState describes a purge that no longer waits and will not be erased, and is otherwise empty.
 	FinalState string `json:"final_state"`
+	// PolicyID is set if a retention policy has made the purge.
+	PolicyID string `json:"policy_id"`
+	// Backups says what the repository still holds, and IsRestorable that a restore may return the rows.
+	Backups      string `json:"backups"`
+	IsRestorable bool   `json:"is_restorable"`
 	// IsLate is set if the purge was erased after its deadline.
 	IsLate bool `json:"is_late"`
 	// DeadlineFraction is the part of the time from the commit to the erasure deadline that has passed.
@@ -166,9 +172,13 @@ func (console *console) describePurges(purges []*pb.Purge, limit int) *consolePu
 		if len(purge.Spans) > maxSpanCount {
 			spans = append(spans, fmt.Sprintf("and %d more", len(purge.Spans)-maxSpanCount))
 		}
-		if len(purge.Keys) > 0 {
-			spans = append(spans, fmt.Sprintf("keys: %d", len(purge.Keys)))
+		for _, key := range purge.Keys[:min(len(purge.Keys), maxSpanCount)] {
+			spans = append(spans, "key "+strconv.Quote(string(key)))
 		}
+		if len(purge.Keys) > maxSpanCount {
+			spans = append(spans, fmt.Sprintf("and %d more keys", len(purge.Keys)-maxSpanCount))
+		}
+		backups, isRestorable := describeBackups(purge)
 		for _, delay := range purge.Delays {
 			delays, details = append(delays, summarizeDelay(delay)), append(details, escapeLabel(delay.Message))
 		}
@@ -176,12 +186,29 @@ func (console *console) describePurges(purges []*pb.Purge, limit int) *consolePu
 		list.Rows = append(list.Rows, consolePurge{ID: purge.Id, Name: escapeLabel(purge.Name), Spans: strings.Join(spans, "\n"),
 			CommitUnixMilliseconds: toUnixMilliseconds(purge.CommitTimestamp), CutoffUnixMilliseconds: toUnixMilliseconds(purge.Cutoff),
 			Cutoff: purge.Cutoff, IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
+			PolicyID: purge.PolicyId, Backups: backups, IsRestorable: isRestorable,
 			FinalState:       console.describeFinalState(purge),
 			IsLate:           purge.ErasedTimestamp > purge.ErasureDeadline,
 			DeadlineFraction: float64(age) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
 			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
 	return list
+}
+
+// describeBackups returns the fields Backups and IsRestorable.
+func describeBackups(purge *pb.Purge) (text string, isRestorable bool) {
+	switch {
+	case purge.LedgerState == pb.LedgerState_LEDGER_STATE_FENCED:
+		return "a restore may return the rows: the purge " + pb.FencedLedgerMessage, true
+	case purge.LedgerState == pb.LedgerState_LEDGER_STATE_PENDING:
+		return "a restore may return the rows: the ledger of the backups is not known to have the purge", true
+	case len(purge.Backups) == 0:
+		return "", false
+	case purge.Backups[0].ExpirationTimestamp == 0:
+		return "the backups may hold the rows while a legal hold keeps them", false
+	}
+	expiration := hlc.Timestamp(purge.Backups[0].ExpirationTimestamp).ToTime().UTC()
+	return "the backups may hold the rows until " + expiration.Format("2006-01-02 15:04:05 UTC"), false
 }
 
 func (console *console) describeFinalState(purge *pb.Purge) string {
@@ -215,15 +242,20 @@ func summarizeDelay(delay *pb.ErasureDelay) string {
 	return "confirmation"
 }
 
+type consoleSeal struct {
+	SealName string `json:"seal_name"`
+	Span     string `json:"span"`
+}
+
 type consoleSealList struct {
-	Spans []string `json:"spans"`
+	Rows []consoleSeal `json:"rows"`
 	// IsPartial is set if seals or shards were left out.
 	IsPartial bool `json:"is_partial"`
 }
 
 // describeSeals returns the first seals of the cluster, or nil if it finds none before ctx ends.
 func (console *console) describeSeals(ctx context.Context) *consoleSealList {
-	var seals []keyspan.Span
+	var seals []*pb.NamedSeal
 	remaining := pb.NewSpan(keyspan.Span{})
 	for remaining != nil && len(seals) <= consoleRowCount {
 		page, err := console.server.ListSeals(ctx, remaining.GetKeySpan())
@@ -232,14 +264,11 @@ func (console *console) describeSeals(ctx context.Context) *consoleSealList {
 		} else if err != nil {
 			break
 		}
-		for _, seal := range page.Seals {
-			seals = append(seals, seal.GetKeySpan())
-		}
-		seals, remaining = keyspan.Merge(seals), page.RemainingSpan
+		seals, remaining = pb.MergeNamedSeals(append(seals, page.NamedSeals...)), page.RemainingSpan
 	}
 	list := &consoleSealList{IsPartial: remaining != nil || len(seals) > consoleRowCount}
 	for _, seal := range seals[:min(len(seals), consoleRowCount)] {
-		list.Spans = append(list.Spans, describeSpan(seal))
+		list.Rows = append(list.Rows, consoleSeal{escapeLabel(seal.Name), describeSpan(seal.Span.GetKeySpan())})
 	}
 	return list
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -46,13 +48,17 @@ func (console *console) servePurgeSearch(writer http.ResponseWriter, request *ht
 	ctx, cancel := context.WithTimeout(request.Context(), searchTimeout)
 	defer cancel()
 	purges, err := console.searchPurges(ctx, query)
+	// The page shows the text of this status, and takes any other for a failure of this node.
+	const failureStatus = http.StatusBadGateway
 	if len(purges) == 0 && err == nil { // A receipt may still be in its shard.
-		if err = console.server.ConfirmReceipts(ctx); err == nil {
-			purges, err = console.searchPurges(ctx, query)
+		if err := console.server.ConfirmReceipts(ctx); err != nil {
+			http.Error(writer, status.Convert(err).Message(), failureStatus)
+			return
 		}
+		purges, err = console.searchPurges(ctx, query)
 	}
-	if err != nil { // The page takes this status for a failure of the directory, and any other for one of this node.
-		http.Error(writer, err.Error(), http.StatusBadGateway)
+	if err != nil {
+		http.Error(writer, "The directory or a shard of receipts does not answer.", failureStatus)
 		return
 	}
 	isIdentified := len(purges) > 0 && (purges[0].Name == query || purges[0].Name == strings.TrimSpace(query) ||

@@ -81,3 +81,14 @@ func TestShardRateIsUnknownUnlessTheSameProcessesReportTwice(t *testing.T) {
 	require.Nil(t, getRate(up, down))
 	require.Nil(t, getRate(up, restarted))
 }
+
+func TestChildOfASplitIsAmongTheBusiestShards(t *testing.T) {
+	newShard := func(id, requestCount uint64) *pb.ShardStatus {
+		return &pb.ShardStatus{Route: &pb.Route{Shard: &pb.ShardDescriptor{Id: id, Replicas: []*pb.ReplicaDescriptor{{Id: 1}}}}, RequestCount: requestCount}
+	}
+	nodes := []*pb.NodeStatus{{NodeId: 1, BootId: 10}}
+	previous := &pb.ClusterStatus{Nodes: nodes, Shards: []*pb.ShardStatus{newShard(2, 100)}}
+	hot := listHotShards(&pb.ClusterStatus{Nodes: nodes, Shards: []*pb.ShardStatus{newShard(2, 110), newShard(3, 500)}}, previous, time.Second)
+	require.EqualValues(t, 3, hot[0].ID)
+	require.Equal(t, new(500.0), hot[0].RequestRate)
+}

@@ -50,6 +50,9 @@ const formatTime = (milliseconds) => `${new Date(milliseconds).toISOString().sli
 /** @param {number} milliseconds */
 const formatDate = (milliseconds) => `${new Date(milliseconds).toISOString().slice(0, 10)} ${formatTime(milliseconds)}`;
 
+/** @param {string} text */
+const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
 /** @param {number} byteCount */
 function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
@@ -162,20 +165,10 @@ function renderSummary(state) {
   /** @type {Row[]} */
   const answering = state.nodes.filter((/** @type {Row} */ node) => node.state !== "unreachable");
   const directoryNote = state.directory_problem && ` The directory is unavailable: ${state.directory_problem}.`;
-  if (state.is_available && state.put_refusing_shard_count > 0) {
-    renderHealth("bad", "Puts refused",
-      `${state.put_refusing_shard_count} of ${formatCount(state.shard_count, "shard")} refuse puts; ` +
-      `"tidemark status" says why.${directoryNote}`);
-  } else if (state.is_available && state.tolerated_failure_count === 0) {
-    renderHealth("bad", "Available, at risk", `Every shard serves, but one more node failure can stop a shard.${directoryNote}`);
-  } else if (state.is_available) {
-    const isDegraded = state.under_replicated_shard_count > 0 || answering.length < state.nodes.length || directoryNote;
-    renderHealth(isDegraded ? "warning" : "good", isDegraded ? "Available, degraded" : "Available",
-      `Every shard serves reads and writes. Tolerates ${formatCount(state.tolerated_failure_count, "more node failure")}.${directoryNote}`);
-  } else {
-    renderHealth("bad", "Unavailable",
-      `${state.unavailable_shard_count} of ${formatCount(state.shard_count, "shard")} cannot serve.${directoryNote}`);
-  }
+  const hasSpareNode = state.tolerated_failure_count > 0;
+  const isHealthy = state.under_replicated_shard_count === 0 && answering.length === state.nodes.length;
+  const className = state.verdict !== "AVAILABLE" || !hasSpareNode ? "bad" : isHealthy ? "good" : "warning";
+  renderHealth(className, capitalizeText(state.verdict.toLowerCase()), `${capitalizeText(state.reason)}.${directoryNote}`);
   findElement("#warnings").hidden = !state.warnings;
   renderTable("warnings", state.warnings, "", [["Warning", (warning) => String(warning)]]);
   updateText("#identity", `Cluster ${state.cluster_id}, as seen from node ${state.node_id}`);
@@ -215,12 +208,15 @@ function renderNodes(nodes) {
 /** @param {Row} purge */
 function describeErasure(purge) {
   if (purge.final_state) return createElement("span", "warning", `●\u00a0${purge.final_state}`);
-  if (purge.is_erased && purge.is_late) return createElement("span", "warning", "●\u00a0purged rows erased from every disk, after the deadline");
-  if (purge.is_erased) return createElement("span", "good", "●\u00a0purged rows erased from every disk");
+  const backupNote = purge.backups && `; ${purge.backups}`;
+  if (purge.is_erased) {
+    const className = purge.is_restorable ? "bad" : purge.is_late ? "warning" : "good";
+    return createElement("span", className, `●\u00a0purged rows erased from every disk${purge.is_late ? ", after the deadline" : ""}${backupNote}`);
+  }
   const progress = Object.assign(document.createElement("progress"),
     { value: purge.deadline_fraction, title: "Share of the erasure deadline that has passed" });
   const isOverdue = purge.deadline_fraction >= 1;
-  const description = createElement("span", isOverdue ? "bad" : "", progress, `${isOverdue ? "overdue: " : ""}${purge.delay}`);
+  const description = createElement("span", isOverdue ? "bad" : "", progress, `${isOverdue ? "overdue: " : ""}${purge.delay}${backupNote}`);
   return Object.assign(description, { title: purge.delay_details });
 }
 
@@ -229,7 +225,8 @@ function renderPurges(section, list, caption) {
   const limitNote = list?.has_more ? `Only ${list.rows.length} are shown; "tidemark purge list" has all. ` : "";
   renderTable(section, list?.rows, list ? limitNote + caption : "Purges cannot be listed, because the directory does not answer.", [
     ["Name and ID",
-      (purge) => createElement("div", "", createElement("div", "", purge.name), createElement("div", "short muted", purge.id)), "key"],
+      (purge) => createElement("div", "", createElement("div", "", purge.policy_id ? `retention ${purge.policy_id}` : purge.name),
+        createElement("div", "short muted", purge.id)), "key"],
     ["Spans", (purge) => purge.spans, "key"],
     ["Cutoff (newer rows stay)",
       (purge) => Object.assign(createElement("span", "", formatDate(purge.cutoff_time)), { title: purge.cutoff }), "short"],
@@ -252,7 +249,7 @@ function renderState(state) {
       `${formatNumber(group.shard_count)}\u00a0${group.is_available ? "under\u2011replicated" : "unavailable"}`)],
     ["Reason", (group) => group.explanation],
     ["First span", (group) => group.first_span, "key"]]);
-  renderTable("shards", state.hot_shards, state.hot_shards ? "" : "No shard is known.", [
+  renderTable("shards", state.hot_shards, state.hot_shards ? "At most ten, by their requests since the last update." : "No shard is known.", [
     ["Shard", (shard) => shard.id],
     ["Span", (shard) => shard.span, "key"],
     ["Leader", (shard) => (shard.leader_node_id ? `node ${shard.leader_node_id}` : "none"), "number"],
@@ -272,23 +269,25 @@ function renderState(state) {
     ["Readable from", (hold) => (hold.is_pending ? "not confirmed yet" : formatDate(hold.start_time)), "short"],
     ["Ends", (hold) => (hold.expiration_time ? formatDate(hold.expiration_time) : "when released"), "short"],
     ["Created by", (hold) => hold.principal || UNKNOWN]]);
-  findElement("#seals").hidden = state.seals?.spans === null;
+  findElement("#seals").hidden = state.seals?.rows === null;
   const advice = state.seals?.is_partial ? " This list is incomplete; run “tidemark seal list”." : "";
-  renderTable("seals", state.seals?.spans, state.seals ? `Puts in these spans are refused.${advice}` :
-    "Seals cannot be listed, because a shard does not answer in time; run “tidemark seal list”.", [["Span", (span) => span, "key"]]);
+  renderTable("seals", state.seals?.rows, state.seals ? `Puts in these spans are refused.${advice}` :
+    "Seals cannot be listed, because a shard does not answer in time; run “tidemark seal list”.", [
+    ["Name", (seal) => seal.seal_name || UNKNOWN, "key"],
+    ["Span", (seal) => seal.span, "key"]]);
 }
 
 /** Returns the JSON at path, or throws an error whose message is a sentence for the page. @param {string} path */
 async function fetchJSON(path) {
-  let status = 0;
+  let [status, text] = [0, ""];
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(15000) });
     if (response.ok) return await response.json();
-    status = response.status;
+    [status, text] = [response.status, await response.text()];
   } catch (error) {
     console.warn(error);
   }
-  if (status === 502) throw new Error("The directory, which stores the receipts, does not answer.");
+  if (status === 502) throw new Error(capitalizeText(text));
   if (status === 403) throw new Error("Your certificate's user lacks the role monitor.");
   throw new Error(`This node ${status ? "cannot serve the console now" : "does not answer"}. Try another node's address.`);
 }
@@ -324,10 +323,10 @@ let searchCount = 0;
 /** @param {Row} found */
 function describeSearch(found) {
   if (!found.rows) return "No receipt matches: no purge has this name or ID. To search by key, end the prefix with its separator, or quote it.";
-  return `${found.is_identified ? "" : "No purge has this name or ID; these overlap it as a key prefix or tuple. "}As of ${formatTime(Date.now())}.`;
+  return `As of ${formatTime(Date.now())}.`;
 }
 
-/** Shows the purges that match query, and follows them until they are erased. @param {string} query @param {number} searchNumber */
+/** Shows the purges that match query, until the next search: even an erased one can be undone. @param {string} query @param {number} searchNumber */
 async function refreshSearch(query, searchNumber) {
   if (searchNumber !== searchCount) return;
   const [list, caption] = await fetchJSON(`console/purges?${new URLSearchParams({ query })}`).then(
@@ -335,7 +334,8 @@ async function refreshSearch(query, searchNumber) {
     (error) => [{}, `The search failed. ${error.message}`]);
   if (searchNumber !== searchCount) return;
   renderPurges("search", list, caption);
-  if (list.rows?.some((/** @type {Row} */ purge) => !purge.is_erased)) setTimeout(refreshSearch, REFRESH_MILLISECONDS, query, searchNumber);
+  findElement("#unidentified").hidden = !list.rows || list.is_identified;
+  setTimeout(refreshSearch, REFRESH_MILLISECONDS, query, searchNumber);
 }
 
 /** @param {Event} event */
@@ -344,6 +344,7 @@ function searchPurges(event) {
   const query = /** @type {HTMLInputElement} */ (findElement("#query")).value;
   const searchNumber = ++searchCount;
   findElement("#search table").hidden = !query;
+  findElement("#unidentified").hidden = true;
   if (!query) return;
   renderPurges("search", {}, "Searching…");
   refreshSearch(query, searchNumber);
