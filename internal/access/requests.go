@@ -167,6 +167,7 @@ func (roles *roles) makeReadGuard(user string, request *pb.Request, readTimestam
 		if failure != nil {
 			failure = pb.NewError(failure.Code, "read timestamp %d precedes the history, which starts at %d, and %s",
 				readTimestamp, threshold, failure.Message)
+			failure.Timestamp = uint64(threshold) // It distinguishes this refusal from that of a user who may not read the keys at all.
 		}
 		return failure
 	}

@@ -102,6 +102,8 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 		start, failure := hlc.Timestamp(cmp.Or(request.FromTimestamp, response.GetTimestamp.GetTimestamp())), response.Error
 		if failure.GetCode() == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT { // Unlike a purge, a feed may try again.
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", failure.Message)
+		} else if failure.GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && failure.Timestamp != 0 { // Only a hold keeps start readable.
+			failure = newBelowHistoryError(start, hlc.Timestamp(failure.Timestamp))
 		} else if failure == nil && feed.until < start {
 			failure = pb.NewInvalidError("until_timestamp %d is below the feed's start %d", feed.until, start)
 		}

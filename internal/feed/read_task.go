@@ -117,8 +117,11 @@ func checkHistory(state *shard.State, restrictedUser string, window lsm.ChangeWi
 	if restrictedUser == "" || window.After >= state.RequestedGCThreshold || state.HasExpiringHold(restrictedUser, window.Span, window.After) {
 		return nil
 	}
-	failure := pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "timestamp %d precedes the history, which starts at %d",
-		window.After, state.RequestedGCThreshold)
-	failure.Timestamp = uint64(state.RequestedGCThreshold)
+	return newBelowHistoryError(window.After, state.RequestedGCThreshold)
+}
+
+func newBelowHistoryError(timestamp, historyStart hlc.Timestamp) *pb.Error {
+	failure := pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "timestamp %d precedes the history, which starts at %d", timestamp, historyStart)
+	failure.Timestamp = uint64(historyStart)
 	return failure
 }
