@@ -22,4 +22,3 @@ one unavailable shard would make its consumer repeat the other shards' events wi
   that count, normally those of the last 20 s, or of a whole outage of the directory: the repository then equals one in which they were never written.
   A segment that expires files also resets the count, until the next one.
 - The ledger's writer is the directory's leader, so an outage of the directory stops the whole ledger.
-- Slow simulated machines with a schedule get a history of at least 1 s. That leaves a real limit untested: a scheduled base takes no hold, so it never finishes if one run outlasts `--history`.

@@ -40,7 +40,7 @@ receipts up to its timestamp are published. A receipt waits only if it overlaps 
 - The ledger can outlive a receipt whose name a later purge has taken, so a restore omits the names that may have expired.
 - Only checkpoints recorded change files, so a repository that lacked the newest ones restored an earlier time without an error. Each segment now counts them.
 
-A scheduled base takes no hold. On slow simulated machines with a history of 100 ms, 4 of 700 seeds never finished one; those machines now get 1 s.
+A scheduled base took no hold. On slow simulated machines with a history of 100 ms, 4 of 700 seeds never finished one; [such a base now continues at later timestamps](bugs/known-scheduled-base-never-finishes.md).
 
 ## Speed
 

@@ -23,7 +23,11 @@ const (
 	probeTimeout                                            = 3 * time.Second
 )
 
-func parseURL(text string) (string, error) {
+// parseURL accepts the attached URL as it is, because an earlier release may have had other rules.
+func (service *Service) parseURL(text string) (string, error) {
+	if attached := service.attachment.GetStatus().GetRepository(); attached != nil && attached.Url == text {
+		return text, nil
+	}
 	parsed, err := objectstore.ParseURL(text)
 	if err != nil {
 		return "", pb.NewInvalidError("%v", err)
@@ -61,7 +65,7 @@ func (task *task) syncSettings() error {
 
 // beginChange checks the cluster version, reads the settings, and returns the canonical form of a URL.
 func (task *task) beginChange(text string) (url string, err error) {
-	url, err = parseURL(text)
+	url, err = task.parseURL(text)
 	if err == nil {
 		err = task.syncSettings()
 	}
@@ -87,10 +91,15 @@ func (service *Service) ScheduleBackups(request *pb.ChangeBackupsRequest, done f
 	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
 		return task.attachRepository(request, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
 			schedule := attachment.Status.Repository.Schedule
+			isNew := attachment.Status.RequestedTimestamp == 0
 			if schedule.EverySeconds == 0 {
 				attachment.ChangeStartTimestamp, attachment.Status.RequestedTimestamp = latest, max(attachment.Status.RequestedTimestamp, latest)
 			}
-			return changeSchedule(schedule, request.Schedule)
+			previousKeep := schedule.KeepSeconds
+			if failure := changeSchedule(schedule, request.Schedule); failure != nil || isNew {
+				return failure
+			}
+			return task.checkShorterKeep(attachment.Status, previousKeep)
 		})
 	})
 }
@@ -105,6 +114,26 @@ func changeSchedule(schedule, change *pb.BackupSchedule) *pb.Error {
 		return pb.NewInvalidError("every_seconds is %d, expected at most half of keep_seconds, %d", every, keep)
 	}
 	schedule.EverySeconds, schedule.KeepSeconds = every, keep
+	return nil
+}
+
+// checkShorterKeep refuses to shorten keep_seconds unless every key's newest base still has half of it, as under any schedule,
+// in which to be replaced. status has the new value.
+func (service *Service) checkShorterKeep(status *pb.BackupStatus, previousKeepSeconds uint64) *pb.Error {
+	keepSeconds, restore := status.Repository.Schedule.KeepSeconds, service.restore.GetRestore()
+	// A first base is no older than the attachment, but those of a previous writer are.
+	hasOnlyOlderBases := status.BaseTimestamp == 0 && restore.GetTakeOver() && restore.Source.Url == status.Repository.Url
+	age := service.Clock.GetPhysicalTime().ToTime().Sub(hlc.Timestamp(cmp.Or(status.BaseTimestamp, status.AttachedTimestamp)).ToTime())
+	hasExpired := status.BaseTimestamp != 0 && status.Repository.BaseFileBytes == 0 && age > time.Duration(previousKeepSeconds)*time.Second
+	switch {
+	case keepSeconds >= previousKeepSeconds || hasExpired:
+	case hasOnlyOlderBases:
+		return pb.NewInvalidError("keep_seconds of %d could delete the previous writer's bases before they are replaced; "+
+			"run 'tidemark backup create' first", keepSeconds)
+	case age > time.Duration(keepSeconds)*time.Second/2:
+		return pb.NewInvalidError("keep_seconds of %d could delete the last base of a span before it is replaced: that is up to %.0f s old, "+
+			"expected at most half of keep_seconds; run 'tidemark backup create' first", keepSeconds, age.Seconds())
+	}
 	return nil
 }
 

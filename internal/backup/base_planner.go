@@ -20,6 +20,9 @@ import (
 // uploadIntervalCount is the number of ledger intervals after which a missing change file is no longer expected.
 const uploadIntervalCount = 30
 
+// queueDivisor gives the part of --every for which a due base may wait without shortening the restorable period.
+const queueDivisor = 20
+
 // basePlanner finds the spans whose bases are due, and has their replicas write them.
 type basePlanner struct {
 	writer *ledgerWriter
@@ -31,10 +34,12 @@ type basePlanner struct {
 	// nextPlanTime and nextFullListTime are monotonic. plannedRequest is the last plan's requested_timestamp.
 	nextPlanTime, nextFullListTime time.Duration
 	plannedRequest                 uint64
-	// survey is nil before the first plan. damage is the last that a change file had.
+	// survey is nil before the first plan. damage is that of a change file which no base has superseded.
 	survey *baseSurvey
 	damage error
 	hold   baseHold
+	// needsHold is set under a schedule while a requested base is written as without one, because change files have failed to connect it.
+	needsHold bool
 	// held has the legal holds of the last plan.
 	held watermark.Map
 }
@@ -106,8 +111,13 @@ func (planner *basePlanner) needsNewTimestamp() bool {
 	isUnreadable := slices.ContainsFunc(slices.Concat(planner.work.queue, planner.work.active), func(item *workItem) bool {
 		return item.request.WriteBase.EndTimestamp == planner.timestamp && hasCode(item.err, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD)
 	})
+	every := time.Duration(status.Repository.Schedule.EverySeconds) * time.Second
+	// An unavailable shard must not suspend the others' schedule.
+	planner.needsHold = planner.needsHold && status.BaseTimestamp < status.RequestedTimestamp &&
+		writer.collector.lastSurveyed < hlc.Timestamp(planner.timestamp).Add(planner.getBaseAge(every))
+	isUnreadable = isUnreadable || planner.needsHold && (planner.hold.timestamp == 0 || planner.hold.timestamp > planner.timestamp)
 	switch hold := &planner.hold; {
-	case status.Repository.Schedule.EverySeconds > 0 || status.BaseTimestamp >= status.RequestedTimestamp:
+	case every > 0 && !planner.needsHold || status.BaseTimestamp >= status.RequestedTimestamp:
 		hold.releaseHold(writer.Service)
 	case isUnreadable && hold.timestamp > planner.timestamp:
 		return uint64(writer.collector.lastSurveyed) >= hold.timestamp
@@ -135,17 +145,18 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 		every: time.Duration(status.Repository.Schedule.EverySeconds) * time.Second, now: hlc.Timestamp(latest),
 		history: writer.Purges.Holds.GetRetention().History, uploadTimeout: uploadIntervalCount * writer.Tuning.LedgerInterval,
 	}
+	if policy.every = planner.getBaseAge(policy.every); planner.needsHold {
+		policy.every = 0
+	}
 	if now >= planner.nextFullListTime {
-		activeSince, planner.nextFullListTime, planner.damage = 0, now+policy.uploadTimeout, nil
+		activeSince, planner.nextFullListTime = 0, now+policy.uploadTimeout
 	}
 	timestamp := planner.timestamp
 	err := writer.runBlocking(func() error {
 		damage, err := writer.ledger.AddChangeFiles(activeSince)
 		catalog := writer.ledger.State.Catalog
 		if err == nil && activeSince != 0 && policy.hasGap(catalog) { // A stream that catches up seems inactive.
-			var laterDamage error
-			laterDamage, err = writer.ledger.AddChangeFiles(0)
-			damage = cmp.Or(damage, laterDamage)
+			damage, err = writer.ledger.AddChangeFiles(0)
 		}
 		timestamp = max(timestamp, findNewestBase(catalog, policy.writerID))
 		if policy.every > 0 || isUnreadable || timestamp < policy.requested {
@@ -156,7 +167,10 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 		} else if policy.every == 0 {
 			policy.requested = 0
 		}
-		planner.survey, planner.damage = policy.surveyCatalog(catalog), cmp.Or(damage, planner.damage)
+		planner.survey, planner.damage = policy.surveyCatalog(catalog), nil
+		if repository.MayLimitCoverage(damage, planner.survey.coveredThrough) {
+			planner.damage = damage
+		}
 		return err
 	})
 	if err != nil {
@@ -164,8 +178,16 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 	}
 	planner.nextPlanTime, planner.plannedRequest = now+idleRoundCount*writer.Tuning.LedgerInterval/2, status.RequestedTimestamp
 	planner.timestamp, planner.held = timestamp, mapHolds(policy.holds)
+	planner.needsHold = planner.needsHold || planner.survey.hasRepeatedGap
 	planner.work.replaceQueue(planner.listRequests())
 	return nil
+}
+
+// getBaseAge returns the age at which a base is due, so that the last --keep minus every is restorable. The change file that
+// continues a base expires before it, a plan and its survey are late, and a run waits for those of other spans.
+func (planner *basePlanner) getBaseAge(every time.Duration) time.Duration {
+	writer := planner.writer
+	return max(every-writer.getLiveMargin()-idleRoundCount*writer.Tuning.LedgerInterval-every/queueDivisor, every/4)
 }
 
 // listRequests returns one request for each shard's part of each due span that has the same holds.

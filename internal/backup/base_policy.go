@@ -20,30 +20,35 @@ type basePolicy struct {
 	requested uint64
 	holds     []*pb.Hold
 	now       hlc.Timestamp
-	// every is zero without a schedule.
+	// every is the age at which a base is due, or zero without a schedule.
 	every, history, uploadTimeout time.Duration
 }
 
 // baseSurvey is the result of a basePolicy.
 type baseSurvey struct {
 	dueSpans []keyspan.Span
-	// baseTimestamp is that of BackupStatus.
-	baseTimestamp uint64
-	coverage      repository.Coverage
-	described     *pb.Repository
+	// baseTimestamp is that of BackupStatus, and coveredThrough the newest time at which all keys are covered.
+	baseTimestamp, coveredThrough uint64
+
+	coverage  repository.Coverage
+	described *pb.Repository
+	// hasRepeatedGap is set under a schedule if change files have continued neither a requested base of a span nor its replacement.
+	hasRepeatedGap bool
 }
 
 func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 	survey, held := &baseSurvey{coverage: repository.ComputeCoverage(catalog, keyspan.Span{})}, mapHolds(policy.holds)
 	survey.described = describeCatalog(catalog, survey.coverage)
 	if periods := survey.coverage.Periods; len(periods) > 0 {
-		survey.baseTimestamp = periods[len(periods)-1].EndTimestamp
+		survey.coveredThrough = periods[len(periods)-1].EndTimestamp
 	}
+	survey.baseTimestamp = survey.coveredThrough
 	for region := range repository.ListRegions(catalog, keyspan.Span{}) {
 		period, _ := region.FindPeriod(policy.writerID, uint64(hlc.MaxTimestamp))
 		survey.baseTimestamp = min(survey.baseTimestamp, period.Base.GetEndTimestamp())
 		if period.Base.GetEndTimestamp() < policy.requested || policy.every > 0 && policy.isScheduled(region, period, held.GetLowestIn(region.Span)) {
 			survey.dueSpans = append(survey.dueSpans, region.Span)
+			survey.hasRepeatedGap = survey.hasRepeatedGap || policy.every > 0 && policy.isRepeatedGap(region, period)
 		}
 	}
 	survey.dueSpans = keyspan.Merge(survey.dueSpans)
@@ -60,6 +65,13 @@ func (policy *basePolicy) isScheduled(region *repository.Region, period reposito
 // isFollowedByGap reports whether the region has later change files that no upload is expected to connect to period.
 func (policy *basePolicy) isFollowedByGap(region *repository.Region, period repository.Period) bool {
 	return uint64(hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)) < region.GetChangeEnd()
+}
+
+// isRepeatedGap reports whether a gap follows period, the region's newest, and another precedes it since the request.
+func (policy *basePolicy) isRepeatedGap(region *repository.Region, period repository.Period) bool {
+	previous, isFound := region.FindPeriod(policy.writerID, period.Base.GetEndTimestamp()-1)
+	return isFound && previous.Base.EndTimestamp >= policy.requested && previous.EndTimestamp < period.Base.EndTimestamp &&
+		policy.isFollowedByGap(region, period)
 }
 
 // hasGap reports whether a gap follows the newest period of any region.

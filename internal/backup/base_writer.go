@@ -88,7 +88,12 @@ type baseWriter struct {
 	query        lsm.HistoryQuery
 	isComplete   bool
 	finishUpload func()
+	// hasPage is set once a page has been read.
+	hasPage bool
 }
+
+// isScheduled reports whether change files continue the bases, so that each run may have its own timestamp.
+func (writer *baseWriter) isScheduled() bool { return writer.changeWriter != nil }
 
 // writeBase writes the first keys of requested, which it reads from the local replica.
 func (task *task) writeBase(opened *repository.Repository, requested *backuppb.Run) (_ *backuppb.Run, err error) {
@@ -114,6 +119,12 @@ func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {
 	writer.builder.Reset()
 	for pageCount := 0; pageCount < filePageCount && !writer.isComplete && err == nil; pageCount++ {
 		err = writer.addPage()
+		if writer.hasPage && writer.isScheduled() && hasCode(err, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD) {
+			writer.isComplete, err = true, nil // The run ends early, and the next one has a later timestamp.
+			if pageCount == 0 {
+				return nil
+			}
+		}
 	}
 	if err != nil {
 		return err
@@ -135,10 +146,13 @@ func (writer *baseWriter) addPage() error {
 	if delay := writer.nextReadTime - duration - now; delay > 0 {
 		writer.sleep(delay)
 	}
-	query, local := writer.query, writer.Store.FindReplicaByKey(writer.query.Span.Start, false)
+	local := writer.Store.FindReplicaByKey(writer.query.Span.Start, false)
 	if local == nil {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the replica has moved")
+	} else if !writer.hasPage && writer.isScheduled() {
+		writer.renewTimestamp(local.GetState())
 	}
+	query := writer.query
 	query.Span = query.Span.Intersect(local.GetState().Descriptor.GetKeySpan())
 	machine, err := awaitResult(writer.task, func(done func(*shard.Machine, *pb.Error)) {
 		writer.Store.WaitForTimestamp(local.GetShardID(), query.Span, query.ReadTimestamp, done)
@@ -151,19 +165,35 @@ func (writer *baseWriter) addPage() error {
 		writer.finishUpload = writer.trackUpload(query.Span, query.Start)
 	}
 	var covered keyspan.Span
-	previousBytes := writer.run.RowBytes
+	previousCount, previousBytes := writer.run.RowCount, writer.run.RowBytes
 	_ = writer.runBlocking(func() error {
 		covered, err = machine.VisitBasePage(query, writer.addRecord)
-		writer.builder.FinishPiece(covered, query.Start, query.ReadTimestamp)
+		if err == nil {
+			writer.builder.FinishPiece(covered, query.Start, query.ReadTimestamp)
+		}
 		return nil
 	})
-	if _, isRefusal := errors.AsType[*pb.Error](err); err != nil && !isRefusal {
-		writer.Store.Inspector.OnReadError(machine, err)
+	if err != nil {
+		if _, isRefusal := errors.AsType[*pb.Error](err); !isRefusal {
+			writer.Store.Inspector.OnReadError(machine, err)
+		}
+		writer.builder.DiscardPiece()
+		writer.run.RowCount, writer.run.RowBytes = previousCount, previousBytes
+		return err
 	}
 	writer.stats.BackedUpBytes += writer.run.RowBytes - previousBytes
-	writer.run.Span = pb.NewSpan(keyspan.Span{Start: writer.run.Span.Start, End: covered.End})
+	writer.run.Span, writer.hasPage = pb.NewSpan(keyspan.Span{Start: writer.run.Span.Start, End: covered.End}), true
 	writer.query.Span, writer.isComplete = keyspan.Span{Start: covered.End, End: query.Span.End}, bytes.Equal(covered.End, query.Span.End)
-	return err
+	return nil
+}
+
+// renewTimestamp moves a run without held history to the newest timestamp of state, if its own has left the history while it waited.
+func (writer *baseWriter) renewTimestamp(state *shard.State) {
+	run, query := writer.run, &writer.query
+	if query.Start == query.ReadTimestamp && query.Start < state.GetReadThreshold() {
+		query.Start = max(query.Start, state.GetResolvedTimestamp(query.Span))
+		query.ReadTimestamp, run.StartTimestamp, run.EndTimestamp = query.Start, uint64(query.Start), uint64(query.Start)
+	}
 }
 
 func (writer *baseWriter) addRecord(record *rowblock.Record) {

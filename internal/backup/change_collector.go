@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
@@ -152,7 +153,7 @@ func (collector *changeCollector) addRules(segment *backuppb.Segment, timestamp 
 		if previous, isKnown := collector.ruleChecksums[bounds]; survey == nil {
 			spanError = surveyed.Error
 		} else if !isKnown || previous != survey.RuleChecksum {
-			spanError = collector.addRuleChanges(segment, surveyed.Span, survey.RuleChecksum != 0)
+			spanError = collector.addRuleChanges(segment, surveyed.Span, survey)
 		}
 		if spanError != nil {
 			unreadSpans, err = append(unreadSpans, surveyed.Span), fmt.Errorf("the ledger waits for a shard: %s", spanError.Error())
@@ -176,13 +177,15 @@ func (task *task) surveyShards(timestamp hlc.Timestamp) []coordinator.SurveyedSp
 	return results
 }
 
-func (collector *changeCollector) addRuleChanges(segment *backuppb.Segment, span keyspan.Span, hasRules bool) error {
+// addRuleChanges reads only the kinds of rule that survey has found. A set that is empty again has the survey's checksum again,
+// so no later survey would reveal that the rules of a read in between were removed.
+func (collector *changeCollector) addRuleChanges(segment *backuppb.Segment, span keyspan.Span, survey *coordinatorpb.ShardSurvey) (err error) {
 	current := new(backuppb.SpanRules)
-	if !hasRules {
+	if survey.RuleChecksum == 0 {
 		collector.ledger.AddRuleChanges(segment, span, current)
 		return nil
 	}
-	for remaining := pb.NewSpan(span); remaining != nil; {
+	for remaining := pb.NewSpan(span); remaining != nil && !survey.HasNoSeals; {
 		page, err := awaitResult(collector.task, func(done func(*pb.ListSealsResponse, *pb.Error)) {
 			collector.Coordinator.ListSeals(remaining.GetKeySpan(), done)
 		})
@@ -191,12 +194,13 @@ func (collector *changeCollector) addRuleChanges(segment *backuppb.Segment, span
 		}
 		current.Seals, remaining = append(current.Seals, page.NamedSeals...), page.RemainingSpan
 	}
-	policies, err := collector.listPolicies(span)
+	if !survey.HasNoPolicies {
+		current.Policies, err = collector.listPolicies(span)
+	}
 	if err != nil {
 		return err
 	}
 	return collector.runBlocking(func() error {
-		current.Policies = policies
 		collector.ledger.AddRuleChanges(segment, span, current)
 		return nil
 	})

@@ -93,20 +93,24 @@ func (writer *changeWriter) getOldestStart() hlc.Timestamp {
 
 func (writer *changeWriter) isCurrent() bool { return writer.changeWriter == writer }
 
-func (writer *changeWriter) getInterval() time.Duration {
-	return min(changeIntervalCount*writer.Tuning.LedgerInterval, max(writer.Purges.Holds.GetRetention().History/2, writer.getPollInterval()))
+func (service *Service) getInterval() time.Duration {
+	return min(changeIntervalCount*service.Tuning.LedgerInterval, max(service.Purges.Holds.GetRetention().History/2, service.getPollInterval()))
 }
 
-func (writer *changeWriter) getKeep() time.Duration {
-	return time.Duration(writer.attachment.GetStatus().GetRepository().GetSchedule().GetKeepSeconds()) * time.Second
+func (service *Service) getKeep() time.Duration {
+	return time.Duration(service.attachment.GetStatus().GetRepository().GetSchedule().GetKeepSeconds()) * time.Second
+}
+
+// getLiveMargin returns how far the timestamp of a live change file precedes its round.
+func (service *Service) getLiveMargin() time.Duration {
+	interval := service.getInterval()
+	return max(min(maxLiveRoundCount*interval, service.getKeep()/8), interval*3/2)
 }
 
 // getLiveStart returns the timestamp of the live files of a round. It lies before their pieces, so that a shard that the
 // node starts to lead can join the stream.
 func (writer *changeWriter) getLiveStart(now hlc.Timestamp) hlc.Timestamp {
-	interval := writer.getInterval()
-	margin := max(min(maxLiveRoundCount*interval, writer.getKeep()/8), interval*3/2)
-	return max(now.Add(-margin), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp))
+	return max(now.Add(-writer.getLiveMargin()), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp))
 }
 
 // runRounds starts at the same times on all nodes, so that the spans are covered equally far.

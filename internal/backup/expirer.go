@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -34,7 +35,32 @@ type fileListing struct {
 	// erased are the cluster's watermarks from before the listing. No node can upload history from below them.
 	erased  watermark.Map
 	streams []repository.Stream
+	cutoff  hlc.Timestamp
 	expired *repository.ExpiredFiles
+	// err is that of a stream that could not be examined.
+	err error
+}
+
+// getExpiryTime returns the time from which --keep is subtracted. The node's clock and its peers' must agree.
+func (service *Service) getExpiryTime() hlc.Timestamp {
+	return min(service.Clock.GetPhysicalTime(), hlc.FromTime(service.Loop.GetWallTime()))
+}
+
+// findFiles blocks. It sets err only for a failure after which the pass can continue.
+func (listing *fileListing) findFiles(opened *repository.Repository) (err error) {
+	listing.streams, err = opened.ListStreams()
+	if err == nil {
+		listing.expired, listing.err = opened.FindExpiredFiles(listing.streams, listing.cutoff)
+	}
+	return err
+}
+
+// addExpiries makes segment remove the expired files from the catalog.
+func (writer *ledgerWriter) addExpiries(segment *backuppb.Segment, listing *fileListing) {
+	segment.Expiries = writer.ledger.ListExpiries(listing.expired, listing.cutoff)
+	if version.BackupFileCutoff.IsEnabled(writer.Directory.GetClusterVersion()) {
+		segment.Summary.FileCutoff = uint64(max(writer.ledger.GetFileCutoff(), listing.cutoff))
+	}
 }
 
 func (expirer *expirer) takeListing() (listing *fileListing) {
@@ -60,17 +86,9 @@ func (expirer *expirer) finishPass(task *task, err error) {
 
 func (expirer *expirer) listFiles(writer *ledgerWriter) {
 	opened, listing := writer.ledger.Repository, &fileListing{erased: writer.Directory.GetWatermarks()}
-	// The node's clock and its peers' must agree.
-	now := min(writer.Clock.GetPhysicalTime(), hlc.FromTime(writer.Loop.GetWallTime()))
-	cutoff := now.Add(-time.Duration(writer.target.Status.Repository.Schedule.KeepSeconds) * time.Second)
+	listing.cutoff = writer.getExpiryTime().Add(-time.Duration(writer.target.Status.Repository.Schedule.KeepSeconds) * time.Second)
 	writer.startTask(func(task *task) {
-		err := task.runBlocking(func() (err error) {
-			listing.streams, err = opened.ListStreams()
-			if err == nil {
-				listing.expired, err = opened.FindExpiredFiles(listing.streams, cutoff)
-			}
-			return err
-		})
+		err := task.runBlocking(func() error { return listing.findFiles(opened) })
 		if err == nil {
 			expirer.listing = listing
 		} else {
@@ -89,6 +107,13 @@ func (expirer *expirer) removeFiles(writer *ledgerWriter, listing *fileListing) 
 		abandoned = slices.DeleteFunc(writer.ledger.SelectUnpublishedBases(listing.streams), func(stream repository.Stream) bool {
 			return slices.ContainsFunc(ownRuns, func(run *backuppb.Run) bool { return run.Stream == string(stream) })
 		})
+		for _, run := range writer.ledger.State.Catalog.Runs { // A listing does not prove that their files are absent.
+			if repository.Stream(run.Stream).IsBase() {
+				remaining.AddAllKeys(hlc.Timestamp(run.EndTimestamp))
+			} else {
+				remaining.AddAllKeys(hlc.Timestamp(run.StartTimestamp))
+			}
+		}
 		for _, run := range slices.Concat(ownRuns, writer.ledger.State.Catalog.Runs) {
 			if repository.Stream(run.Stream).IsBase() && run.StartTimestamp < run.EndTimestamp {
 				remaining.AddSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.StartTimestamp))
@@ -101,12 +126,42 @@ func (expirer *expirer) removeFiles(writer *ledgerWriter, listing *fileListing) 
 		var cleared *directorypb.Watermarks
 		err := task.runBlocking(func() error {
 			cleared = encodeWatermarks(watermark.ComputeMin(remaining.BuildMap(), listing.erased))
-			return cmp.Or(opened.RemoveExpiredFiles(listing.expired), opened.RemoveStreams(abandoned))
+			return cmp.Or(opened.RemoveExpiredFiles(listing.expired), opened.RemoveStreams(abandoned), listing.err)
 		})
 		if err == nil {
 			expirer.cleared, expirer.heldThrough = cleared, heldThrough
 		}
 		expirer.finishPass(task, err)
+	})
+}
+
+// removeFilesWithoutAppend starts a pass for a repository that accepts no segment, perhaps because it is full. The pass leaves the
+// unpublished bases, and the receipts as they are. The first segment with expiries after it removes its files from the catalog.
+func (expirer *expirer) removeFilesWithoutAppend(service *Service, target *backuppb.Attachment) {
+	now := service.Loop.GetMonotonicTime()
+	if expirer.isRunning || now < expirer.nextTime {
+		return
+	}
+	expirer.isRunning, expirer.startTime = true, now
+	service.startTask(func(task *task) { expirer.finishPass(task, task.removeExpiredFiles(target)) })
+}
+
+// removeExpiredFiles reads the time first, so it removes only what had expired while this cluster was still the writer.
+func (task *task) removeExpiredFiles(target *backuppb.Attachment) error {
+	now := task.getExpiryTime()
+	if err := task.syncSetting(attachmentSetting); err != nil || task.attachment.GetId() != target.Id {
+		return err
+	}
+	listing := &fileListing{cutoff: now.Add(-task.getKeep())}
+	ledger, err := task.loadLedger(target.Status.Repository.Url, target.RepositoryId)
+	if err != nil || ledger.State.Summary.WriterClusterId != uint64(task.ClusterID) {
+		return err
+	}
+	return task.runBlocking(func() error {
+		if err := listing.findFiles(ledger.Repository); err != nil {
+			return err
+		}
+		return ledger.RemoveExpiredFiles(listing.expired)
 	})
 }
 

@@ -94,7 +94,7 @@ func (writer *ledgerWriter) runRound() error {
 	segment.Bases = writer.bases.takeFinishedRuns()
 	listing := writer.expirer.takeListing()
 	if listing != nil {
-		segment.Expiries = listing.expired.Expiries
+		writer.addExpiries(segment, listing)
 	}
 	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog)
 	if len(segment.Expiries) > 0 { // They may remove a stream.
@@ -108,6 +108,9 @@ func (writer *ledgerWriter) runRound() error {
 		_, appendError := writer.openRepository(writer.getURL(), writer.target.RepositoryId)
 		if appendError == nil {
 			appendError = addURL(writer.getURL(), writer.appendSegment(writer.ledger, segment))
+		}
+		if appendError != nil && !writer.hasAppended { // A newly loaded ledger has not helped.
+			writer.fallbackExpirer.removeFilesWithoutAppend(writer.Service, writer.target)
 		}
 		writer.appendTime, writer.hasAppended, writer.hasFailed = now, true, appendError != nil
 		if writer.hasFailed {

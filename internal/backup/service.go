@@ -7,6 +7,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -90,11 +91,15 @@ type Service struct {
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
 	isDriving  bool
+	// fallbackExpirer outlives the ledger writers whose appends fail.
+	fallbackExpirer expirer
 	// changeWriter is nil without a schedule.
 	changeWriter *changeWriter
-	// lastStore is the store at lastURL, with its connections.
-	lastStore objectstore.Store
-	lastURL   string
+	// lastStore is the store at lastURL, with its connections. cancelStores ends storeContext, with which the stores are opened.
+	lastStore    objectstore.Store
+	lastURL      string
+	storeContext context.Context
+	cancelStores context.CancelCauseFunc
 	// sharedSource is the last result of loadSharedSource, or nil. sourceUseCount counts those calls.
 	sharedSource   *source
 	sourceUseCount uint64
@@ -117,6 +122,7 @@ func New(options Options) *Service {
 	}
 	service := &Service{Options: options, tasks: map[*task]struct{}{}}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
+	service.storeContext, service.cancelStores = context.WithCancelCause(service.ctx)
 	options.Store.Watermarks.AddSource(service.addUploadWatermarks)
 	changeProgressMethod.Handle(options.Endpoint, service.handleChangeProgress)
 	workMethod.Handle(options.Endpoint, service.handleWork)
@@ -125,7 +131,7 @@ func New(options Options) *Service {
 	return service
 }
 
-// CancelRequests ends the node's requests to S3, so that the executor can stop. It may run on any goroutine.
+// CancelRequests ends the node's calls of repositories, so that the executor can stop. It may run on any goroutine.
 func (service *Service) CancelRequests() { service.cancel() }
 
 // Close releases the tasks. The loop and the executor must have stopped.
@@ -146,6 +152,7 @@ func (service *Service) GetStats() Stats {
 func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service, name string, destination *Pointer) {
 	service.Directory.WatchSetting(name, func(encoded []byte) {
 		defer service.updateChangeWriter()
+		defer service.cancelDetachedCalls(service.attachment)
 		if len(encoded) == 0 {
 			*destination = nil
 			return
@@ -207,13 +214,24 @@ func (service *Service) getPollInterval() time.Duration { return service.Tuning.
 // openStore returns the store at a canonical URL.
 func (service *Service) openStore(url string) (objectstore.Store, error) {
 	if url != service.lastURL {
-		opened, err := service.Tuning.OpenStore(service.ctx, url)
+		opened, err := service.Tuning.OpenStore(service.storeContext, url)
 		if err != nil {
 			return nil, pb.NewInvalidError("%v", err)
 		}
 		service.lastStore, service.lastURL = opened, url
 	}
 	return service.lastStore, nil
+}
+
+// cancelDetachedCalls makes the stores' calls fail if the attachment previous has ended. Those on a lost repository could otherwise
+// block the node's driver, and the erasure of their rows, for ever. Callers repeat the calls on other repositories.
+func (service *Service) cancelDetachedCalls(previous *backuppb.Attachment) {
+	if previous == nil || previous.Id == service.attachment.GetId() {
+		return
+	}
+	service.cancelStores(errors.New("a repository was detached during the call"))
+	service.storeContext, service.cancelStores = context.WithCancelCause(service.ctx)
+	service.lastStore, service.lastURL, service.sharedSource = nil, "", nil
 }
 
 // openRepository returns the repository at url, which must have repositoryID unless that is zero.

@@ -14,8 +14,10 @@ import (
 type source struct {
 	*repository.Ledger
 	url string
-	// damage is that of a change file which the ledger's checkpoint lacked, or nil.
+	// damage is that of the newest missing or corrupt change file, or nil.
 	damage error
+	// verificationID is that of the verification for which it was loaded, or empty.
+	verificationID string
 }
 
 func (task *task) loadSource(url string, repositoryID uint64) (*source, error) {
@@ -27,7 +29,7 @@ func (task *task) loadSource(url string, repositoryID uint64) (*source, error) {
 	return loaded, addURL(url, task.runBlocking(func() (err error) {
 		loaded.damage, err = ledger.AddChangeFiles(0)
 		if found, expected := sumChangeSequences(ledger.State.Catalog), ledger.State.Summary.ChangeSequenceSum; found < expected {
-			loaded.damage = cmp.Or[error](loaded.damage, pb.NewInvalidError("at least %d of the newest change files are missing", expected-found))
+			loaded.damage = pb.NewInvalidError("at least %d of the newest change files are missing", expected-found)
 		}
 		return err
 	}))
@@ -71,14 +73,25 @@ func (task *task) validateSource(selected *pb.RestoreSource) (_ *pb.RestoreSourc
 	return selected, err
 }
 
+// selectFiles is repository.MakePlan, but names a damaged change file, and chooses no time that the damage may have lowered.
+func (source *source) selectFiles(selected *pb.RestoreSource) (*repository.Plan, error) {
+	plan, failure := repository.MakePlan(source.State.Catalog, selected)
+	switch {
+	case failure != nil && source.damage != nil:
+		return nil, pb.NewInvalidError("%s: %v; %s", source.url, source.damage, failure.Message)
+	case failure != nil:
+		return nil, addURL(source.url, failure)
+	case selected.Timestamp == 0 && !selected.AllowStale && repository.MayLimitCoverage(source.damage, plan.Timestamp):
+		return nil, pb.NewInvalidError("%s: %v; choose an earlier time with --at, or use --allow-stale", source.url, source.damage)
+	}
+	return plan, nil
+}
+
 // planRestore blocks. It describes the restore of selected, with its timestamp resolved.
 func (source *source) planRestore(selected *pb.RestoreSource) (*pb.Restore, *repository.Plan, error) {
-	if source.damage != nil && selected.Timestamp == 0 && !selected.AllowStale {
-		return nil, nil, pb.NewInvalidError("%s: %v; choose an earlier time with --at, or use --allow-stale", source.url, source.damage)
-	}
-	plan, failure := repository.MakePlan(source.State.Catalog, selected)
-	if failure != nil {
-		return nil, nil, addURL(source.url, failure)
+	plan, err := source.selectFiles(selected)
+	if err != nil {
+		return nil, nil, err
 	}
 	restore := &pb.Restore{
 		Source: proto.CloneOf(selected), LedgerTimestamp: source.State.Summary.LedgerTimestamp, WriterClusterId: plan.WriterID,

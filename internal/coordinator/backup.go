@@ -57,6 +57,7 @@ func (handler *shardHandler) surveyShard() {
 				HighestTimestamp: uint64(state.HighestTimestamp), RequestTimestampBound: uint64(machine.GetRequestTimestampBound()),
 				RuleChecksum:      handler.coordinator.getRuleChecksum(state),
 				HasDeletesOrRules: state.HasDeletesOrRules() || machine.GetTree().HasVersions(),
+				HasNoSeals:        state.Seals == nil, HasNoPolicies: state.Retention == nil,
 			}
 			return response
 		})

@@ -224,8 +224,12 @@ func TestPurgedRowLeavesTheChangeFilesBeforeItsReceiptSaysSo(t *testing.T) {
 	}
 	require.False(t, hasRow())
 	periods := source.readRepository(source.store.Files).periods
+	if periods[0].StartTimestamp == periods[0].EndTimestamp { // The oldest base outlives the change file that continued it.
+		periods = periods[1:]
+	}
 	require.Len(t, periods, 1)
 	require.Greater(t, time.Duration(periods[0].EndTimestamp-periods[0].StartTimestamp), (keepSeconds-5)*time.Second-maxBackupLag)
+	source.requireRestorablePeriodFor(5*time.Second, (keepSeconds-5)*time.Second)
 }
 
 func TestRestartJustAfterANewBaseLeavesNoGap(t *testing.T) {

@@ -57,9 +57,6 @@ func startFaultyCluster(t *testing.T, seed uint64, files map[string][]byte, age 
 	profiles := []string{"mixed", "dense", "splits", "commits", "elections", "shards-ahead", "paused-leaders", "merges", "merges"}
 	started := &scenario{t: t, cluster: newCluster(Options{Seed: seed, Profile: profiles[seed%uint64(len(profiles))],
 		Log: getEventWriter()})}
-	if hasSchedule := seed/2%2 == 0; hasSchedule && started.isSlow { // A scheduled base takes no hold, so it must start within the history.
-		started.historyDuration = max(started.historyDuration, time.Second)
-	}
 	errorProbability := drawElement(started.random, 0, 0.005, 0.03)
 	started.useRepository(files).InjectError = func(name string) error {
 		if started.isFaultPhase() && started.random.Float64() < errorProbability {

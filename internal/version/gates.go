@@ -22,6 +22,8 @@ const (
 	ShardMerges Gate = 2
 	// Backups lets the cluster attach a repository, and restore one.
 	Backups Gate = 3
+	// BackupFileCutoff makes a repository's ledger record through which timestamp its files have expired.
+	BackupFileCutoff Gate = 4
 	// RemovedBounds makes the erasure of a purge wait for the shard bounds inside it.
 	RemovedBounds Gate = 3
 	// ChangeFeeds lets a node poll its peers for the changes of their shards.

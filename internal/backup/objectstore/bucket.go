@@ -15,24 +15,26 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const (
-	// transferTimeout limits the read or write of one file, and listTimeout the listing of a directory.
-	transferTimeout, listTimeout = 2 * time.Minute, 10 * time.Minute
-	// maxAttemptCount is low because the callers repeat failed work, and report why.
-	maxAttemptCount = 3
-)
+// maxAttemptCount is low because the callers repeat failed work, and report why.
+const maxAttemptCount = 3
 
 // bucketStore holds files under a prefix of an S3 bucket.
 type bucketStore struct {
 	ctx            context.Context
 	client         *minio.Core
+	transport      *http.Transport
 	bucket, prefix string
+	// stallTimeouts has, for each attempt of a call, the time without a transferred byte after which it is abandoned.
+	stallTimeouts []time.Duration
+	// hasVersionID is set if the response to the last write had a version ID.
+	hasVersionID atomic.Bool
 }
 
 func openBucket(ctx context.Context, location *url.URL) (*bucketStore, error) {
@@ -48,8 +50,14 @@ func openBucket(ctx context.Context, location *url.URL) (*bucketStore, error) {
 		options.Region = cmp.Or(options.Region, "us-east-1")
 	}
 	options.Creds, options.Secure = credentials.NewChainCredentials(providers), endpoint.Scheme != "http"
-	client, err := minio.NewCore(cmp.Or(endpoint.Host, "s3.amazonaws.com"), options)
-	return &bucketStore{ctx: ctx, client: client, bucket: location.Host, prefix: location.Path[1:]}, err
+	store := &bucketStore{ctx: ctx, bucket: location.Host, prefix: location.Path[1:], stallTimeouts: defaultStallTimeouts}
+	store.transport, err = minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	options.Transport = progressTransport{store.transport}
+	store.client, err = minio.NewCore(cmp.Or(endpoint.Host, "s3.amazonaws.com"), options)
+	return store, err
 }
 
 // convertError names the operation, and translates the outcomes that callers handle.
@@ -67,77 +75,105 @@ func convertError(operation, name string, err error) error {
 	return fmt.Errorf("%s %s: %w", operation, name, err)
 }
 
-func (store *bucketStore) ReadFile(name string, offset, byteCount int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(store.ctx, transferTimeout)
-	defer cancel()
+func (store *bucketStore) ReadFile(name string, offset, byteCount int64) (data []byte, _ error) {
 	var options minio.GetObjectOptions
 	err := options.SetRange(offset, offset+byteCount-1)
 	if err != nil {
 		return nil, err
 	}
-	body, info, _, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), options)
+	err = store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+		body, info, _, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), options)
+		if err != nil {
+			return err
+		}
+		buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
+		_, err = io.Copy(buffer, body)
+		data = buffer.Bytes()
+		return errors.Join(err, body.Close())
+	})
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil
-	} else if err != nil {
-		return nil, convertError("read", name, err)
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
-	_, err = io.Copy(buffer, body)
-	return buffer.Bytes(), convertError("read", name, errors.Join(err, body.Close()))
+	return data, convertError("read", name, err)
 }
 
+// CreateFile omits the shortest timeout: on a slow server, each repetition would find the file of the first attempt.
 func (store *bucketStore) CreateFile(name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return store.putObject(name, data, options)
+	return store.putObject(name, data, options, store.stallTimeouts[1:])
 }
 
 func (store *bucketStore) ReplaceFile(name string, data []byte) error {
-	return store.putObject(name, data, minio.PutObjectOptions{})
+	return store.putObject(name, data, minio.PutObjectOptions{}, store.stallTimeouts)
 }
 
-func (store *bucketStore) putObject(name string, data []byte, options minio.PutObjectOptions) error {
-	ctx, cancel := context.WithTimeout(store.ctx, transferTimeout)
-	defer cancel()
+func (store *bucketStore) putObject(name string, data []byte, options minio.PutObjectOptions, stallTimeouts []time.Duration) error {
 	hash, key := sha256.Sum256(data), path.Join(store.prefix, name)
 	options.DisableContentSha256 = true // One hash of the whole body replaces those of its chunks.
-	_, err := store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]),
-		options)
-	return convertError("write", name, err)
+	return convertError("write", name, store.runAttempts(transferTimeout, stallTimeouts, func(ctx context.Context) error {
+		info, err := store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]),
+			options)
+		if err == nil {
+			store.hasVersionID.Store(info.VersionID != "" && info.VersionID != "null")
+		}
+		return err
+	}))
+}
+
+// CheckVersioning asks the server only after a version ID, which some servers return for every bucket. The credentials may not
+// permit the question, and the ID then decides.
+func (store *bucketStore) CheckVersioning() error {
+	if !store.hasVersionID.Load() {
+		return nil
+	}
+	return store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+		configuration, err := store.client.GetBucketVersioning(ctx, store.bucket)
+		if configuration.Enabled() || minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+			return ErrVersioned
+		} else if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+			return nil
+		}
+		return convertError("read the versioning of", store.bucket, err)
+	})
 }
 
 func (store *bucketStore) ListDirectory(directory, after string, maxCount int) (names []string, _ error) {
-	ctx, cancel := context.WithTimeout(store.ctx, listTimeout)
-	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(store.prefix, directory)+"/", "/")}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
 	}
-	for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
-		if object.Err != nil {
-			return nil, convertError("list", directory, object.Err)
+	err := store.runAttempts(listTimeout, store.stallTimeouts, func(ctx context.Context) error {
+		names = nil
+		for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if object.Key != options.Prefix && path.Base(object.Key) > after {
+				names = append(names, path.Base(object.Key))
+			}
+			if len(names) == maxCount {
+				break
+			}
 		}
-		if object.Key != options.Prefix && path.Base(object.Key) > after {
-			names = append(names, path.Base(object.Key))
-		}
-		if len(names) == maxCount {
-			break
-		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, convertError("list", directory, err)
 	}
 	slices.Sort(names)
-	return slices.Compact(names), ctx.Err()
+	return slices.Compact(names), nil
 }
 
 func (store *bucketStore) RemoveFile(name string) error {
-	ctx, cancel := context.WithTimeout(store.ctx, transferTimeout)
-	defer cancel()
-	return convertError("remove", name, store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name),
-		minio.RemoveObjectOptions{}))
+	return convertError("remove", name, store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+		return store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
+	}))
 }
 
 func (store *bucketStore) RemoveDirectory(directory string) error {
 	names, err := store.ListDirectory(directory, "", Unlimited)
-	return errors.Join(err, runConcurrently(len(names), func(index int) error { return store.RemoveFile(path.Join(directory, names[index])) }))
+	return errors.Join(err, RunAll(store, len(names), func(index int) error { return store.RemoveFile(path.Join(directory, names[index])) }))
 }
 
 func (*bucketStore) RunConcurrently(count int, operation func(index int) error) error {

@@ -13,6 +13,8 @@ type Memory struct {
 	Files map[string][]byte
 	// InjectError, unless it is nil, runs before each operation and after each change. Its error is returned.
 	InjectError func(name string) error
+	// VersioningError is the result of CheckVersioning.
+	VersioningError error
 }
 
 func (store *Memory) getError(name string) error {
@@ -93,6 +95,9 @@ func (store *Memory) RemoveDirectory(directory string) error {
 		return nil
 	})
 }
+
+// CheckVersioning implements Store.
+func (store *Memory) CheckVersioning() error { return store.VersioningError }
 
 // RunConcurrently implements Store, without goroutines.
 func (*Memory) RunConcurrently(count int, operation func(index int) error) (err error) {

@@ -2,6 +2,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sort"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
@@ -34,12 +36,24 @@ type Store interface {
 	RemoveDirectory(directory string) error
 	// RunConcurrently calls operation with each index below count, as concurrently as the store permits. It returns the first error.
 	RunConcurrently(count int, operation func(index int) error) error
+	// CheckVersioning fails if the last write has shown that the store keeps the content of removed files.
+	CheckVersioning() error
 }
+
+// MarkerName is the first file of a store. A directory without it is no store, such as the mount point of an absent file system.
+const MarkerName = "tidemark-repository"
+
+// ErrVersioned matches the error of CheckVersioning.
+var ErrVersioned = errors.New("the bucket has versioning, so expired files and their purged rows would stay readable")
 
 // Unlimited is a byteCount or maxCount that limits nothing.
 const Unlimited = math.MaxInt32
 
-const maxConcurrentCount = 16
+const (
+	maxConcurrentCount = 16
+	// transferTimeout limits the read or write of one file, and listTimeout the listing of a directory.
+	transferTimeout, listTimeout = 2 * time.Minute, 10 * time.Minute
+)
 
 func runConcurrently(count int, operation func(index int) error) error {
 	group, ctx := errgroup.WithContext(context.Background())
@@ -48,6 +62,16 @@ func runConcurrently(count int, operation func(index int) error) error {
 		group.Go(func() error { return operation(index) })
 	}
 	return group.Wait()
+}
+
+// RunAll is Store.RunConcurrently, but continues after an error. It returns that of the lowest index.
+func RunAll(store Store, count int, operation func(index int) error) error {
+	failures := make([]error, count)
+	_ = store.RunConcurrently(count, func(index int) error {
+		failures[index] = operation(index)
+		return nil
+	})
+	return cmp.Or(failures...)
 }
 
 // selectNames returns the result of ListDirectory for the sorted names of a directory.
@@ -64,6 +88,22 @@ func IsInvalidLocation(err error) bool {
 
 // ParseURL returns the canonical form of a store's URL. Its errors omit the text, which may hold credentials by mistake.
 func ParseURL(text string) (*url.URL, error) {
+	parsed, err := parseStoredURL(text)
+	if err != nil {
+		return nil, err
+	}
+	query := parsed.Query()
+	// An unset shell variable must not select another server.
+	if endpoint, _ := url.Parse(query.Get("endpoint")); query.Has("endpoint") && endpoint.Hostname() == "" {
+		return nil, errors.New("the endpoint of the s3 URL has no host; only a URL without that parameter selects Amazon S3")
+	} else if query.Has("region") && query.Get("region") == "" {
+		return nil, errors.New("the region of the s3 URL is empty; set it, or omit the parameter")
+	}
+	return parsed, nil
+}
+
+// parseStoredURL is ParseURL, but accepts empty parameters, with which release 0.9.0 may have attached a repository.
+func parseStoredURL(text string) (*url.URL, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Opaque != "" || parsed.Fragment != "" {
 		parsed = new(url.URL)
@@ -96,14 +136,14 @@ func isEndpoint(endpoint *url.URL) bool {
 		endpoint.RawQuery == "" && len(endpoint.Path) <= 1
 }
 
-// Open returns the store at a URL, without I/O. The end of ctx cancels its network requests.
+// Open returns the store at a URL, without I/O. The end of ctx makes its calls fail, even those that are blocked.
 func Open(ctx context.Context, text string) (Store, error) {
-	parsed, err := ParseURL(text)
+	parsed, err := parseStoredURL(text)
 	if err != nil {
 		return nil, err
 	}
 	if parsed.Scheme == "file" {
-		return directoryStore(parsed.Path), nil
+		return newDirectoryStore(ctx, parsed.Path), nil
 	}
 	store, err := openBucket(ctx, parsed)
 	if err != nil {

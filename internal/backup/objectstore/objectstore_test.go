@@ -22,6 +22,8 @@ func TestParseURL(t *testing.T) {
 		"https://bucket/a", "s3://key:secret@bucket/a", "s3://key:secret/x@bucket", "s3://bucket?password=secret", "s3://bucket?%secret",
 		"s3://bucket?endpoint=host:9000", "s3://bucket?endpoint=https://key:secret@host", "s3://bucket?endpoint=https://host/secret",
 		"s3://bucket?endpoint=https://host&endpoint=https://key:secret@host",
+		"s3://bucket?endpoint=", "s3://bucket?endpoint", "s3://bucket?endpoint=&region=r", "s3://bucket?endpoint=%23",
+		"s3://bucket?endpoint=https://host&region=", "s3://bucket?endpoint=https://:9000", "s3://bucket?endpoint=https://",
 	} {
 		_, err := ParseURL(text)
 		require.Error(t, err, text)

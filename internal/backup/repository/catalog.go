@@ -3,9 +3,7 @@ package repository
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"maps"
-	"path"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -16,54 +14,102 @@ import (
 )
 
 // AddChangeFiles adds the writer's new change files to the catalog, which the next checkpoint stores. It omits the known
-// streams that end below activeSince. A missing or corrupt file leaves a gap in the coverage, and is reported as damage.
+// streams that end below activeSince. A missing or corrupt file leaves a gap in the coverage, which each call tries to fill.
+// damage describes the newest gap that remains.
 func (ledger *Ledger) AddChangeFiles(activeSince hlc.Timestamp) (damage, err error) {
-	catalog, known := ledger.State.Catalog, map[Stream]*backuppb.ChangeStream{}
-	for _, stream := range catalog.ChangeStreams {
+	known := ledger.mapChangeStreams()
+	streams, err := ledger.listStreams(changeDirectory)
+	var unread []fileRange
+	for _, stream := range streams {
+		if known[stream] == nil || known[stream].EndTimestamp >= uint64(activeSince) {
+			unread = append(unread, fileRange{stream, known[stream].GetLastSequence() + 1, objectstore.Unlimited})
+		}
+	}
+	if err == nil {
+		_, err = ledger.addFileRanges(unread)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A listing can omit a file that is created meanwhile, and have its successor. A later listing has both.
+	gaps := ledger.listGaps()
+	unread = nil
+	for _, next := range gaps {
+		unread = append(unread, next.fileRange)
+	}
+	corruptions, err := ledger.addFileRanges(unread)
+	if err != nil || len(gaps) == 0 {
+		return nil, err
+	}
+	return describeNewestGap(ledger.listGaps(), corruptions), nil
+}
+
+// fileRange stands for the files of stream from the sequence first through last.
+type fileRange struct {
+	stream      Stream
+	first, last uint64
+}
+
+func (ledger *Ledger) mapChangeStreams() map[Stream]*backuppb.ChangeStream {
+	known := map[Stream]*backuppb.ChangeStream{}
+	for _, stream := range ledger.State.Catalog.ChangeStreams {
 		known[Stream(stream.Name)] = stream
 	}
-	streams, err := ledger.listStreams(changeDirectory)
-	streams = slices.DeleteFunc(streams, func(stream Stream) bool {
-		return stream.GetWriterID() != ledger.State.Summary.WriterClusterId ||
-			known[stream] != nil && known[stream].EndTimestamp < uint64(activeSince)
-	})
-	namesByStream := make([][]FileName, len(streams))
-	err = cmp.Or(err, ledger.store.RunConcurrently(len(streams), func(index int) (err error) {
-		namesByStream[index], err = ledger.listFiles(streams[index], known[streams[index]].GetLastSequence()+1, objectstore.Unlimited)
+	return known
+}
+
+// addFileRanges adds the writer's files in ranges. It returns the errors of those that are listed but invalid, by the range of each alone.
+func (ledger *Ledger) addFileRanges(ranges []fileRange) (corruptions map[fileRange]error, err error) {
+	catalog, summary, known := ledger.State.Catalog, ledger.State.Summary, ledger.mapChangeStreams()
+	ranges = slices.DeleteFunc(ranges, func(next fileRange) bool { return next.stream.GetWriterID() != summary.WriterClusterId })
+	namesByRange := make([][]FileName, len(ranges))
+	err = ledger.store.RunConcurrently(len(ranges), func(index int) error {
+		next := ranges[index]
+		names, err := ledger.listFiles(next.stream, next.first, int(min(next.last+1-next.first+pageLength/2, objectstore.Unlimited)))
+		namesByRange[index] = slices.DeleteFunc(names, func(name FileName) bool { // An expired stream leaves the catalog before the store.
+			return name.Sequence > next.last || known[name.Stream] == nil && uint64(name.Timestamp) <= summary.FileCutoff
+		})
 		return err
-	}))
-	names := slices.Concat(namesByStream...)
-	pieces, damages := make([][]*backuppb.Piece, len(names)), make([]error, len(names))
-	err = cmp.Or(err, ledger.store.RunConcurrently(len(names), func(index int) error {
+	})
+	names := slices.Concat(namesByRange...)
+	if err != nil || len(names) == 0 {
+		return nil, err
+	}
+	pieces, failures := make([][]*backuppb.Piece, len(names)), make([]error, len(names))
+	err = ledger.store.RunConcurrently(len(names), func(index int) error {
 		file, err := ledger.OpenDataFile(names[index], false)
 		if errors.Is(err, ErrInvalid) {
-			damages[index] = err
+			failures[index] = err
 			return nil
 		}
 		pieces[index] = file.Pieces
 		return err
-	}))
-	if err != nil || len(names) == 0 {
+	})
+	if err != nil {
 		return nil, err
 	}
-	extender := newRunExtender(catalog)
-	ledger.addedFileCount += uint64(len(names))
+	extender, corruptions := newRunExtender(catalog), map[fileRange]error{}
 	for index, name := range names {
 		previous := known[name.Stream]
-		if previous != nil && name.Sequence > previous.LastSequence+1 {
-			damage = newInvalidError(path.Join(name.Stream.getPath(), formatSequence(previous.LastSequence+1)+"-*"), fs.ErrNotExist)
+		next := &backuppb.ChangeStream{
+			Name: string(name.Stream), LastSequence: max(previous.GetLastSequence(), name.Sequence),
+			EndTimestamp: max(previous.GetEndTimestamp(), uint64(name.Timestamp)),
 		}
-		next := &backuppb.ChangeStream{Name: string(name.Stream), LastSequence: name.Sequence, EndTimestamp: previous.GetEndTimestamp()}
 		for _, piece := range pieces[index] {
 			extender.addPiece(name, piece)
 			next.EndTimestamp = max(next.EndTimestamp, piece.EndTimestamp)
 		}
 		known[name.Stream] = next
+		if failures[index] != nil {
+			corruptions[fileRange{name.Stream, name.Sequence, name.Sequence}] = failures[index]
+		} else {
+			ledger.addedFileCount++
+		}
 	}
 	catalog.ChangeStreams = slices.SortedFunc(maps.Values(known), func(left, right *backuppb.ChangeStream) int {
 		return cmp.Compare(left.Name, right.Name)
 	})
-	return cmp.Or(damage, cmp.Or(damages...)), nil
+	return corruptions, nil
 }
 
 type runKey struct{ stream, start, end string }
@@ -88,7 +134,8 @@ func newRunExtender(catalog *backuppb.Catalog) runExtender {
 func (extender runExtender) addPiece(name FileName, piece *backuppb.Piece) {
 	catalog, key := extender.catalog, runKey{string(name.Stream), string(piece.Span.GetStart()), string(piece.Span.GetEnd())}
 	index, isFound := extender.lastIndexes[key]
-	if isFound && catalog.Runs[index].EndTimestamp == piece.StartTimestamp && catalog.Runs[index].LastSequence+1 >= name.Sequence {
+	if isFound && catalog.Runs[index].EndTimestamp == piece.StartTimestamp &&
+		(catalog.Runs[index].LastSequence == name.Sequence || catalog.Runs[index].LastSequence+1 == name.Sequence) {
 		extended := proto.CloneOf(catalog.Runs[index])
 		extended.LastSequence, extended.EndTimestamp, catalog.Runs[index] = name.Sequence, piece.EndTimestamp, extended
 		return
@@ -107,6 +154,7 @@ func (ledger *Ledger) applyExpiries(expiries []*backuppb.StreamExpiry) {
 	catalog, expiriesByStream := ledger.State.Catalog, map[string]*backuppb.StreamExpiry{}
 	for _, expiry := range expiries {
 		expiriesByStream[expiry.Stream] = expiry
+		ledger.expiredStreamTimestamp = max(ledger.expiredStreamTimestamp, Stream(expiry.Stream).GetTimestamp())
 	}
 	for index, run := range catalog.Runs {
 		if expiry := expiriesByStream[run.Stream]; expiry.GetSequence() >= run.FirstSequence {

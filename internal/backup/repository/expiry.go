@@ -1,7 +1,9 @@
 package repository
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -12,7 +14,7 @@ import (
 
 // ExpiredFiles are the data files with a timestamp at or below a cutoff.
 type ExpiredFiles struct {
-	// Expiries removes them from the catalog.
+	// Expiries removes those that were listed from the catalog.
 	Expiries []*backuppb.StreamExpiry
 	// LowestRemaining is at or below the timestamp of every other file of the examined streams, or MaxTimestamp.
 	LowestRemaining hlc.Timestamp
@@ -20,15 +22,19 @@ type ExpiredFiles struct {
 	paths, emptiedPaths []string
 }
 
-// FindExpiredFiles examines streams, which are a result of ListStreams.
+// FindExpiredFiles examines streams, which are a result of ListStreams. After an error, the result has the other streams' files.
 func (repository *Repository) FindExpiredFiles(streams []Stream, cutoff hlc.Timestamp) (*ExpiredFiles, error) {
 	parts := make([]ExpiredFiles, len(streams))
-	err := repository.store.RunConcurrently(len(streams), func(index int) error {
+	err := objectstore.RunAll(repository.store, len(streams), func(index int) error {
 		parts[index].LowestRemaining = streams[index].GetTimestamp()
 		if parts[index].LowestRemaining > cutoff {
 			return nil
 		}
-		return repository.examineStream(streams[index], cutoff, &parts[index])
+		err := repository.examineStream(streams[index], cutoff, &parts[index])
+		if err != nil {
+			parts[index] = ExpiredFiles{LowestRemaining: streams[index].GetTimestamp()}
+		}
+		return err
 	})
 	expired := &ExpiredFiles{LowestRemaining: hlc.MaxTimestamp}
 	for _, part := range parts {
@@ -66,7 +72,7 @@ func (repository *Repository) examineStream(stream Stream, cutoff hlc.Timestamp,
 		return nil
 	default: // If the file is damaged, the catalog overstates the coverage, and a restore fails at the missing piece.
 		file, err := repository.OpenDataFile(last, false)
-		if err != nil && !errors.Is(err, ErrInvalid) {
+		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		for _, piece := range file.Pieces {
@@ -77,11 +83,34 @@ func (repository *Repository) examineStream(stream Stream, cutoff hlc.Timestamp,
 	return nil
 }
 
-// RemoveExpiredFiles is called after a segment has had expired.Expiries.
+// ListExpiries returns the expiries of listed, and those of the catalog's runs and streams that end at or below cutoff. The files of
+// those may be absent: they were removed while the ledger accepted no segment, or a listing has omitted them.
+func (ledger *Ledger) ListExpiries(listed *ExpiredFiles, cutoff hlc.Timestamp) []*backuppb.StreamExpiry {
+	expiries := slices.Clone(listed.Expiries)
+	for _, run := range ledger.State.Catalog.Runs {
+		if stream := Stream(run.Stream); stream.IsBase() && stream.GetTimestamp() <= cutoff {
+			expiries = append(expiries, &backuppb.StreamExpiry{Stream: run.Stream, Sequence: objectstore.Unlimited})
+		} else if run.EndTimestamp <= uint64(cutoff) {
+			expiries = append(expiries, &backuppb.StreamExpiry{Stream: run.Stream, Sequence: run.LastSequence, EndTimestamp: run.EndTimestamp})
+		}
+	}
+	for _, stream := range ledger.State.Catalog.ChangeStreams {
+		if stream.EndTimestamp <= uint64(cutoff) {
+			expiries = append(expiries, &backuppb.StreamExpiry{Stream: stream.Name, Sequence: stream.LastSequence, EndTimestamp: stream.EndTimestamp})
+		}
+	}
+	slices.SortStableFunc(expiries, func(left, right *backuppb.StreamExpiry) int {
+		return cmp.Or(cmp.Compare(left.Stream, right.Stream), cmp.Compare(right.Sequence, left.Sequence),
+			cmp.Compare(right.EndTimestamp, left.EndTimestamp))
+	})
+	return slices.CompactFunc(expiries, func(left, right *backuppb.StreamExpiry) bool { return left.Stream == right.Stream })
+}
+
+// RemoveExpiredFiles removes all that it can. It also fails if the store keeps their content.
 func (repository *Repository) RemoveExpiredFiles(expired *ExpiredFiles) error {
 	store := repository.store
-	err := store.RunConcurrently(len(expired.paths), func(index int) error { return store.RemoveFile(expired.paths[index]) })
-	return errors.Join(err, store.RunConcurrently(len(expired.emptiedPaths), func(index int) error {
+	err := objectstore.RunAll(store, len(expired.paths), func(index int) error { return store.RemoveFile(expired.paths[index]) })
+	return cmp.Or(err, store.CheckVersioning(), store.RunConcurrently(len(expired.emptiedPaths), func(index int) error {
 		_ = store.RemoveFile(expired.emptiedPaths[index]) // This fails if the stream has got another file.
 		return nil
 	}))
@@ -89,7 +118,7 @@ func (repository *Repository) RemoveExpiredFiles(expired *ExpiredFiles) error {
 
 // RemoveStreams removes streams that no segment has published, or can still publish.
 func (repository *Repository) RemoveStreams(streams []Stream) error {
-	return repository.store.RunConcurrently(len(streams), func(index int) error {
+	return objectstore.RunAll(repository.store, len(streams), func(index int) error {
 		return repository.store.RemoveDirectory(streams[index].getPath())
 	})
 }

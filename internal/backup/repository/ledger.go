@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -36,6 +37,8 @@ type Ledger struct {
 	checkpointSequence uint64
 	// addedFileCount is the number of change files that are in the catalog, and not in that checkpoint.
 	addedFileCount uint64
+	// expiredStreamTimestamp is the highest timestamp of a stream that is known to have lost a file to the expiry.
+	expiredStreamTimestamp hlc.Timestamp
 }
 
 // LoadLedger returns a ledger that includes every append that succeeded before the call.
@@ -89,6 +92,9 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 			return err
 		}
 		ledger.rules, ledger.State.Rules = changeRules(ledger.rules, nil, ledger.State.Rules), nil
+		if ledger.State.Summary.GetFileCutoff() == 0 {
+			ledger.expiredStreamTimestamp = findExpiredStreamTimestamp(ledger.State.Catalog)
+		}
 	}
 	for {
 		segment := new(backuppb.Segment)
@@ -201,19 +207,18 @@ func (ledger *Ledger) removeGarbage() error {
 	for _, file := range ledger.State.ReceiptFiles {
 		isReferenced[file.Name] = true
 	}
+	var failure error
 	for _, directory := range []string{checkpointDirectory, segmentDirectory, receiptDirectory} {
 		names, err := ledger.store.ListDirectory(directory, "", objectstore.Unlimited)
-		for _, name := range names {
-			sequence, name := parseSequence(name), path.Join(directory, name)
-			if err == nil && sequence != 0 && sequence <= ledger.checkpointSequence && !isReferenced[name] {
-				err = ledger.store.RemoveFile(name)
-			}
-		}
-		if err != nil {
-			return err
-		}
+		names = slices.DeleteFunc(names, func(name string) bool {
+			sequence := parseSequence(name)
+			return sequence == 0 || sequence > ledger.checkpointSequence || isReferenced[path.Join(directory, name)]
+		})
+		failure = cmp.Or(failure, err, objectstore.RunAll(ledger.store, len(names), func(index int) error {
+			return ledger.store.RemoveFile(path.Join(directory, names[index]))
+		}))
 	}
-	return nil
+	return failure
 }
 
 // ReadReceiptFile returns the receipts in one of a checkpoint's files.

@@ -22,6 +22,8 @@ type Coverage struct {
 	// Ends divides the span, and has the newest covered time of each part. Highest is their maximum.
 	Ends    []*pb.StaleSpan
 	Highest uint64
+	// ChangeEnd is the highest timestamp of a change file, even one that continues no base.
+	ChangeEnd uint64
 }
 
 // ComputeCoverage returns the coverage of span.
@@ -34,7 +36,9 @@ func ComputeCoverage(catalog *backuppb.Catalog, span keyspan.Span) (coverage Cov
 		if coverage.Ends != nil {
 			periods = intersectPeriods(coverage.Periods, periods)
 		}
-		coverage = Coverage{periods, appendStaleSpan(coverage.Ends, region.Span, end), max(coverage.Highest, end)}
+		coverage = Coverage{
+			periods, appendStaleSpan(coverage.Ends, region.Span, end), max(coverage.Highest, end), max(coverage.ChangeEnd, region.GetChangeEnd()),
+		}
 	}
 	return coverage
 }
@@ -121,6 +125,9 @@ func selectTimestamp(coverage Coverage, allowsStale bool) (uint64, *pb.Error) {
 	if newest+uint64(MaxLag) < coverage.Highest {
 		return 0, pb.NewInvalidError("all keys are covered through %s, but some through %s; choose a time with --at, or use --allow-stale",
 			formatTimestamp(newest), formatTimestamp(coverage.Highest))
+	} else if newest+uint64(MaxLag) < coverage.ChangeEnd {
+		return 0, pb.NewInvalidError("all keys are covered through %s, but change files without a base reach %s; "+
+			"choose a time with --at, or use --allow-stale", formatTimestamp(newest), formatTimestamp(coverage.ChangeEnd))
 	}
 	return newest, nil
 }

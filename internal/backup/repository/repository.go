@@ -3,6 +3,7 @@
 package repository
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	markerName, headName = "tidemark-repository", "head"
+	markerName, headName = objectstore.MarkerName, "head"
+	// probeName exists only during Initialize.
+	probeName = markerName + ".probe"
 	// Each name in these directories begins with the sequence of the segment that introduces it.
 	segmentDirectory, checkpointDirectory, receiptDirectory = "segments", "checkpoints", "receipts"
 
@@ -56,7 +59,8 @@ func convertLocationError(err error) error {
 	return err
 }
 
-// Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer.
+// Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer,
+// or keeps removed files.
 func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, error) {
 	names, err := store.ListDirectory("", "", objectstore.Unlimited)
 	if err != nil {
@@ -82,7 +86,14 @@ func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, 
 	} else if !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return repository, nil
+	// Only a successful write shows versioning, and an earlier call may have made the first one.
+	if err = repository.writeMessage(probeName, repository.marker, store.ReplaceFile); err == nil {
+		err = cmp.Or(store.CheckVersioning(), store.RemoveFile(probeName))
+	}
+	if errors.Is(err, objectstore.ErrVersioned) {
+		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return repository, err
 }
 
 // GetID returns the random number that every file of the repository has.
