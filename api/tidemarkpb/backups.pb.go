@@ -349,10 +349,12 @@ type RestoreClusterRequest struct {
 	// Fence the repository's writer, and continue its ledger and schedule. It excludes source.span.
 	TakeOver bool `protobuf:"varint,2,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	// Check the request and describe the restore, but change nothing.
-	IsDryRun      bool   `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
-	Fence         *Fence `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDryRun bool   `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	Fence    *Fence `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// In the dry run of a take-over: observe the repository for up to 14 s, to set Restore.is_writer_running.
+	ObservesWriter bool `protobuf:"varint,20,opt,name=observes_writer,json=observesWriter,proto3" json:"observes_writer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreClusterRequest) Reset() {
@@ -411,6 +413,13 @@ func (x *RestoreClusterRequest) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *RestoreClusterRequest) GetObservesWriter() bool {
+	if x != nil {
+		return x.ObservesWriter
+	}
+	return false
 }
 
 type RestoreSpanRequest struct {
@@ -1086,8 +1095,13 @@ type Restore struct {
 	// The number of later batches whose deletes the restore applies without their puts, and the purge IDs of the first 100.
 	PartialBatchCount uint64   `protobuf:"varint,30,opt,name=partial_batch_count,json=partialBatchCount,proto3" json:"partial_batch_count,omitempty"`
 	PartialBatchIds   []string `protobuf:"bytes,31,rep,name=partial_batch_ids,json=partialBatchIds,proto3" json:"partial_batch_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of legal holds whose first history the bases lack, and the first 20 of them with their restored timestamps.
+	ShortenedHoldCount uint32  `protobuf:"varint,40,opt,name=shortened_hold_count,json=shortenedHoldCount,proto3" json:"shortened_hold_count,omitempty"`
+	ShortenedHolds     []*Hold `protobuf:"bytes,41,rep,name=shortened_holds,json=shortenedHolds,proto3" json:"shortened_holds,omitempty"`
+	// Only with observes_writer: the repository has changed during the dry run.
+	IsWriterRunning bool `protobuf:"varint,42,opt,name=is_writer_running,json=isWriterRunning,proto3" json:"is_writer_running,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -1211,11 +1225,32 @@ func (x *Restore) GetPartialBatchIds() []string {
 	return nil
 }
 
+func (x *Restore) GetShortenedHoldCount() uint32 {
+	if x != nil {
+		return x.ShortenedHoldCount
+	}
+	return 0
+}
+
+func (x *Restore) GetShortenedHolds() []*Hold {
+	if x != nil {
+		return x.ShortenedHolds
+	}
+	return nil
+}
+
+func (x *Restore) GetIsWriterRunning() bool {
+	if x != nil {
+		return x.IsWriterRunning
+	}
+	return false
+}
+
 var File_api_tidemarkpb_backups_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x8b\x01\n" +
+	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\x8b\x01\n" +
 	"\x14ChangeBackupsRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.tidemark.v1.BackupScheduleR\bschedule\x12(\n" +
@@ -1230,13 +1265,14 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x15VerifyBackupsResponse\x12.\n" +
 	"\x13verified_file_count\x18\x01 \x01(\x04R\x11verifiedFileCount\x120\n" +
 	"\x14remaining_file_count\x18\x02 \x01(\x04R\x12remainingFileCount\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xb0\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xd9\x01\n" +
 	"\x15RestoreClusterRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12(\n" +
-	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\xb3\x01\n" +
+	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12'\n" +
+	"\x0fobserves_writer\x18\x14 \x01(\bR\x0eobservesWriter\"\xb3\x01\n" +
 	"\x12RestoreSpanRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12,\n" +
 	"\x12allow_lost_deletes\x18\x02 \x01(\bR\x10allowLostDeletes\x12\x1c\n" +
@@ -1296,7 +1332,7 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\rundone_purges\x18\x04 \x03(\tR\fundonePurges\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12!\n" +
-	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xae\x04\n" +
+	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xc8\x05\n" +
 	"\aRestore\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12/\n" +
@@ -1313,7 +1349,10 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	" \x01(\bR\thasFailed\x12*\n" +
 	"\x11writer_cluster_id\x18\v \x01(\x06R\x0fwriterClusterId\x12.\n" +
 	"\x13partial_batch_count\x18\x1e \x01(\x04R\x11partialBatchCount\x12*\n" +
-	"\x11partial_batch_ids\x18\x1f \x03(\tR\x0fpartialBatchIds*\xfb\x01\n" +
+	"\x11partial_batch_ids\x18\x1f \x03(\tR\x0fpartialBatchIds\x120\n" +
+	"\x14shortened_hold_count\x18( \x01(\rR\x12shortenedHoldCount\x12:\n" +
+	"\x0fshortened_holds\x18) \x03(\v2\x11.tidemark.v1.HoldR\x0eshortenedHolds\x12*\n" +
+	"\x11is_writer_running\x18* \x01(\bR\x0fisWriterRunning*\xfb\x01\n" +
 	"\fRestoreState\x12\x1d\n" +
 	"\x19RESTORE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RESTORE_STATE_CLOSING\x10\x01\x12 \n" +
@@ -1366,6 +1405,7 @@ var file_api_tidemarkpb_backups_proto_goTypes = []any{
 	(*Restore)(nil),                // 15: tidemark.v1.Restore
 	(*Fence)(nil),                  // 16: tidemark.v1.Fence
 	(*Span)(nil),                   // 17: tidemark.v1.Span
+	(*Hold)(nil),                   // 18: tidemark.v1.Hold
 }
 var file_api_tidemarkpb_backups_proto_depIdxs = []int32{
 	9,  // 0: tidemark.v1.ChangeBackupsRequest.schedule:type_name -> tidemark.v1.BackupSchedule
@@ -1384,27 +1424,28 @@ var file_api_tidemarkpb_backups_proto_depIdxs = []int32{
 	14, // 13: tidemark.v1.Restore.source:type_name -> tidemark.v1.RestoreSource
 	0,  // 14: tidemark.v1.Restore.state:type_name -> tidemark.v1.RestoreState
 	11, // 15: tidemark.v1.Restore.stale_spans:type_name -> tidemark.v1.StaleSpan
-	1,  // 16: tidemark.v1.Backups.CreateBackup:input_type -> tidemark.v1.ChangeBackupsRequest
-	1,  // 17: tidemark.v1.Backups.ScheduleBackups:input_type -> tidemark.v1.ChangeBackupsRequest
-	1,  // 18: tidemark.v1.Backups.DetachRepository:input_type -> tidemark.v1.ChangeBackupsRequest
-	2,  // 19: tidemark.v1.Backups.GetBackupStatus:input_type -> tidemark.v1.GetBackupStatusRequest
-	3,  // 20: tidemark.v1.Backups.ListBackups:input_type -> tidemark.v1.ListBackupsRequest
-	4,  // 21: tidemark.v1.Backups.VerifyBackups:input_type -> tidemark.v1.VerifyBackupsRequest
-	6,  // 22: tidemark.v1.Backups.RestoreCluster:input_type -> tidemark.v1.RestoreClusterRequest
-	7,  // 23: tidemark.v1.Backups.RestoreSpan:input_type -> tidemark.v1.RestoreSpanRequest
-	13, // 24: tidemark.v1.Backups.CreateBackup:output_type -> tidemark.v1.BackupStatus
-	13, // 25: tidemark.v1.Backups.ScheduleBackups:output_type -> tidemark.v1.BackupStatus
-	13, // 26: tidemark.v1.Backups.DetachRepository:output_type -> tidemark.v1.BackupStatus
-	13, // 27: tidemark.v1.Backups.GetBackupStatus:output_type -> tidemark.v1.BackupStatus
-	12, // 28: tidemark.v1.Backups.ListBackups:output_type -> tidemark.v1.Repository
-	5,  // 29: tidemark.v1.Backups.VerifyBackups:output_type -> tidemark.v1.VerifyBackupsResponse
-	15, // 30: tidemark.v1.Backups.RestoreCluster:output_type -> tidemark.v1.Restore
-	8,  // 31: tidemark.v1.Backups.RestoreSpan:output_type -> tidemark.v1.RestoreSpanResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: tidemark.v1.Restore.shortened_holds:type_name -> tidemark.v1.Hold
+	1,  // 17: tidemark.v1.Backups.CreateBackup:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 18: tidemark.v1.Backups.ScheduleBackups:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 19: tidemark.v1.Backups.DetachRepository:input_type -> tidemark.v1.ChangeBackupsRequest
+	2,  // 20: tidemark.v1.Backups.GetBackupStatus:input_type -> tidemark.v1.GetBackupStatusRequest
+	3,  // 21: tidemark.v1.Backups.ListBackups:input_type -> tidemark.v1.ListBackupsRequest
+	4,  // 22: tidemark.v1.Backups.VerifyBackups:input_type -> tidemark.v1.VerifyBackupsRequest
+	6,  // 23: tidemark.v1.Backups.RestoreCluster:input_type -> tidemark.v1.RestoreClusterRequest
+	7,  // 24: tidemark.v1.Backups.RestoreSpan:input_type -> tidemark.v1.RestoreSpanRequest
+	13, // 25: tidemark.v1.Backups.CreateBackup:output_type -> tidemark.v1.BackupStatus
+	13, // 26: tidemark.v1.Backups.ScheduleBackups:output_type -> tidemark.v1.BackupStatus
+	13, // 27: tidemark.v1.Backups.DetachRepository:output_type -> tidemark.v1.BackupStatus
+	13, // 28: tidemark.v1.Backups.GetBackupStatus:output_type -> tidemark.v1.BackupStatus
+	12, // 29: tidemark.v1.Backups.ListBackups:output_type -> tidemark.v1.Repository
+	5,  // 30: tidemark.v1.Backups.VerifyBackups:output_type -> tidemark.v1.VerifyBackupsResponse
+	15, // 31: tidemark.v1.Backups.RestoreCluster:output_type -> tidemark.v1.Restore
+	8,  // 32: tidemark.v1.Backups.RestoreSpan:output_type -> tidemark.v1.RestoreSpanResponse
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_backups_proto_init() }
@@ -1413,6 +1454,7 @@ func file_api_tidemarkpb_backups_proto_init() {
 		return
 	}
 	file_api_tidemarkpb_kv_proto_init()
+	file_api_tidemarkpb_purges_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

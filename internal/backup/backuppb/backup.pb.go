@@ -266,7 +266,9 @@ type Summary struct {
 	// The change streams' last sequences add up to at least this, unless files are missing.
 	ChangeSequenceSum uint64 `protobuf:"varint,7,opt,name=change_sequence_sum,json=changeSequenceSum,proto3" json:"change_sequence_sum,omitempty"`
 	// No data file with a higher timestamp has expired. It never decreases, and is zero before cluster version 4.
-	FileCutoff    uint64 `protobuf:"fixed64,8,opt,name=file_cutoff,json=fileCutoff,proto3" json:"file_cutoff,omitempty"`
+	FileCutoff uint64 `protobuf:"fixed64,8,opt,name=file_cutoff,json=fileCutoff,proto3" json:"file_cutoff,omitempty"`
+	// The writer's directory has stored it before the append, so a copy of that cluster lacks it. Zero in a take-over, and before cluster version 4.
+	AppendToken   uint64 `protobuf:"fixed64,20,opt,name=append_token,json=appendToken,proto3" json:"append_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *Summary) GetChangeSequenceSum() uint64 {
 func (x *Summary) GetFileCutoff() uint64 {
 	if x != nil {
 		return x.FileCutoff
+	}
+	return 0
+}
+
+func (x *Summary) GetAppendToken() uint64 {
+	if x != nil {
+		return x.AppendToken
 	}
 	return 0
 }
@@ -846,6 +855,8 @@ type Catalog struct {
 	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// By stream.
 	ChangeStreams []*ChangeStream `protobuf:"bytes,2,rep,name=change_streams,json=changeStreams,proto3" json:"change_streams,omitempty"`
+	// Oldest first. Each stays while an earlier writer has a run. Before cluster version 4, a take-over has no element.
+	TakeOvers     []*TakeOver `protobuf:"bytes,20,rep,name=take_overs,json=takeOvers,proto3" json:"take_overs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +905,165 @@ func (x *Catalog) GetChangeStreams() []*ChangeStream {
 	return nil
 }
 
+func (x *Catalog) GetTakeOvers() []*TakeOver {
+	if x != nil {
+		return x.TakeOvers
+	}
+	return nil
+}
+
+// TakeOver says how a cluster has become the writer.
+type TakeOver struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	WriterClusterId         uint64                 `protobuf:"fixed64,1,opt,name=writer_cluster_id,json=writerClusterId,proto3" json:"writer_cluster_id,omitempty"`
+	PreviousWriterClusterId uint64                 `protobuf:"fixed64,2,opt,name=previous_writer_cluster_id,json=previousWriterClusterId,proto3" json:"previous_writer_cluster_id,omitempty"`
+	// The history of the earlier writers ends here. The new writer's timestamps are higher.
+	PreviousEndTimestamp uint64 `protobuf:"fixed64,3,opt,name=previous_end_timestamp,json=previousEndTimestamp,proto3" json:"previous_end_timestamp,omitempty"`
+	// What it has restored, or unset after a recovery.
+	Restored      *RestoredState `protobuf:"bytes,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOver) Reset() {
+	*x = TakeOver{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOver) ProtoMessage() {}
+
+func (x *TakeOver) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
+func (*TakeOver) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TakeOver) GetWriterClusterId() uint64 {
+	if x != nil {
+		return x.WriterClusterId
+	}
+	return 0
+}
+
+func (x *TakeOver) GetPreviousWriterClusterId() uint64 {
+	if x != nil {
+		return x.PreviousWriterClusterId
+	}
+	return 0
+}
+
+func (x *TakeOver) GetPreviousEndTimestamp() uint64 {
+	if x != nil {
+		return x.PreviousEndTimestamp
+	}
+	return 0
+}
+
+func (x *TakeOver) GetRestored() *RestoredState {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
+// RestoredState describes the rows with which a restored cluster begins to serve.
+type RestoredState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The restored time, and the exact times of all spans that have an earlier one.
+	Timestamp  uint64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	StaleSpans []*tidemarkpb.StaleSpan `protobuf:"bytes,2,rep,name=stale_spans,json=staleSpans,proto3" json:"stale_spans,omitempty"`
+	// The IDs of the later purges, or of their policies, that it has not applied.
+	UndonePurges []string `protobuf:"bytes,3,rep,name=undone_purges,json=undonePurges,proto3" json:"undone_purges,omitempty"`
+	// The legal holds that it has shortened, as they were before.
+	ShortenedHolds []*tidemarkpb.Hold `protobuf:"bytes,4,rep,name=shortened_holds,json=shortenedHolds,proto3" json:"shortened_holds,omitempty"`
+	// The cluster has those rows at this timestamp, and its change files start here. Zero until it is about to serve.
+	RowsTimestamp uint64 `protobuf:"fixed64,5,opt,name=rows_timestamp,json=rowsTimestamp,proto3" json:"rows_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredState) Reset() {
+	*x = RestoredState{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredState) ProtoMessage() {}
+
+func (x *RestoredState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredState.ProtoReflect.Descriptor instead.
+func (*RestoredState) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RestoredState) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RestoredState) GetStaleSpans() []*tidemarkpb.StaleSpan {
+	if x != nil {
+		return x.StaleSpans
+	}
+	return nil
+}
+
+func (x *RestoredState) GetUndonePurges() []string {
+	if x != nil {
+		return x.UndonePurges
+	}
+	return nil
+}
+
+func (x *RestoredState) GetShortenedHolds() []*tidemarkpb.Hold {
+	if x != nil {
+		return x.ShortenedHolds
+	}
+	return nil
+}
+
+func (x *RestoredState) GetRowsTimestamp() uint64 {
+	if x != nil {
+		return x.RowsTimestamp
+	}
+	return 0
+}
+
 // ChangeStream says which files of a stream the catalog reflects.
 type ChangeStream struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -907,7 +1077,7 @@ type ChangeStream struct {
 
 func (x *ChangeStream) Reset() {
 	*x = ChangeStream{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1089,7 @@ func (x *ChangeStream) String() string {
 func (*ChangeStream) ProtoMessage() {}
 
 func (x *ChangeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1102,7 @@ func (x *ChangeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStream.ProtoReflect.Descriptor instead.
 func (*ChangeStream) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeStream) GetName() string {
@@ -976,7 +1146,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1158,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1171,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetStream() string {
@@ -1079,7 +1249,7 @@ type StreamExpiry struct {
 
 func (x *StreamExpiry) Reset() {
 	*x = StreamExpiry{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1261,7 @@ func (x *StreamExpiry) String() string {
 func (*StreamExpiry) ProtoMessage() {}
 
 func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1274,7 @@ func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExpiry.ProtoReflect.Descriptor instead.
 func (*StreamExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamExpiry) GetStream() string {
@@ -1138,7 +1308,7 @@ type FileIndex struct {
 
 func (x *FileIndex) Reset() {
 	*x = FileIndex{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1320,7 @@ func (x *FileIndex) String() string {
 func (*FileIndex) ProtoMessage() {}
 
 func (x *FileIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1333,7 @@ func (x *FileIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIndex.ProtoReflect.Descriptor instead.
 func (*FileIndex) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileIndex) GetPieces() []*Piece {
@@ -1190,7 +1360,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1372,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1385,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Piece) GetSpan() *tidemarkpb.Span {
@@ -1283,7 +1453,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
 	"\bexpiries\x18\n" +
 	" \x03(\v2 .tidemark.backup.v1.StreamExpiryR\bexpiries\x125\n" +
-	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xf8\x02\n" +
+	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\x9b\x03\n" +
 	"\aSummary\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12)\n" +
 	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x127\n" +
@@ -1293,7 +1463,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x17request_timestamp_bound\x18\x06 \x01(\x06R\x15requestTimestampBound\x12.\n" +
 	"\x13change_sequence_sum\x18\a \x01(\x04R\x11changeSequenceSum\x12\x1f\n" +
 	"\vfile_cutoff\x18\b \x01(\x06R\n" +
-	"fileCutoff\"s\n" +
+	"fileCutoff\x12!\n" +
+	"\fappend_token\x18\x14 \x01(\x06R\vappendToken\"s\n" +
 	"\tSpanRules\x12,\n" +
 	"\x05seals\x18\x01 \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x128\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\"w\n" +
@@ -1328,10 +1499,24 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05rules\x18\x05 \x01(\v2\x1d.tidemark.backup.v1.SpanRulesR\x05rules\x12?\n" +
 	"\bsettings\x18\x06 \x01(\v2#.tidemark.backup.v1.ClusterSettingsR\bsettings\x123\n" +
 	"\x05marks\x18\a \x03(\v2\x1d.tidemark.backup.v1.PurgeMarkR\x05marks\x125\n" +
-	"\acatalog\x18\b \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\x7f\n" +
+	"\acatalog\x18\b \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\xbc\x01\n" +
 	"\aCatalog\x12+\n" +
 	"\x04runs\x18\x01 \x03(\v2\x17.tidemark.backup.v1.RunR\x04runs\x12G\n" +
-	"\x0echange_streams\x18\x02 \x03(\v2 .tidemark.backup.v1.ChangeStreamR\rchangeStreams\"l\n" +
+	"\x0echange_streams\x18\x02 \x03(\v2 .tidemark.backup.v1.ChangeStreamR\rchangeStreams\x12;\n" +
+	"\n" +
+	"take_overs\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.TakeOverR\ttakeOvers\"\xe8\x01\n" +
+	"\bTakeOver\x12*\n" +
+	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12;\n" +
+	"\x1aprevious_writer_cluster_id\x18\x02 \x01(\x06R\x17previousWriterClusterId\x124\n" +
+	"\x16previous_end_timestamp\x18\x03 \x01(\x06R\x14previousEndTimestamp\x12=\n" +
+	"\brestored\x18\x04 \x01(\v2!.tidemark.backup.v1.RestoredStateR\brestored\"\xee\x01\n" +
+	"\rRestoredState\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
+	"\vstale_spans\x18\x02 \x03(\v2\x16.tidemark.v1.StaleSpanR\n" +
+	"staleSpans\x12#\n" +
+	"\rundone_purges\x18\x03 \x03(\tR\fundonePurges\x12:\n" +
+	"\x0fshortened_holds\x18\x04 \x03(\v2\x11.tidemark.v1.HoldR\x0eshortenedHolds\x12%\n" +
+	"\x0erows_timestamp\x18\x05 \x01(\x06R\rrowsTimestamp\"l\n" +
 	"\fChangeStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1374,7 +1559,7 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Marker)(nil),                     // 0: tidemark.backup.v1.Marker
 	(*Head)(nil),                       // 1: tidemark.backup.v1.Head
@@ -1389,19 +1574,22 @@ var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*ReceiptList)(nil),                // 10: tidemark.backup.v1.ReceiptList
 	(*Checkpoint)(nil),                 // 11: tidemark.backup.v1.Checkpoint
 	(*Catalog)(nil),                    // 12: tidemark.backup.v1.Catalog
-	(*ChangeStream)(nil),               // 13: tidemark.backup.v1.ChangeStream
-	(*Run)(nil),                        // 14: tidemark.backup.v1.Run
-	(*StreamExpiry)(nil),               // 15: tidemark.backup.v1.StreamExpiry
-	(*FileIndex)(nil),                  // 16: tidemark.backup.v1.FileIndex
-	(*Piece)(nil),                      // 17: tidemark.backup.v1.Piece
-	(*tidemarkpb.BackupSchedule)(nil),  // 18: tidemark.v1.BackupSchedule
-	(*tidemarkpb.NamedSeal)(nil),       // 19: tidemark.v1.NamedSeal
-	(*tidemarkpb.RetentionPolicy)(nil), // 20: tidemark.v1.RetentionPolicy
-	(*shardpb.Receipt)(nil),            // 21: tidemark.shard.v1.Receipt
-	(tidemarkpb.PurgeState)(0),         // 22: tidemark.v1.PurgeState
-	(*tidemarkpb.Hold)(nil),            // 23: tidemark.v1.Hold
-	(*tidemarkpb.Row)(nil),             // 24: tidemark.v1.Row
-	(*tidemarkpb.Span)(nil),            // 25: tidemark.v1.Span
+	(*TakeOver)(nil),                   // 13: tidemark.backup.v1.TakeOver
+	(*RestoredState)(nil),              // 14: tidemark.backup.v1.RestoredState
+	(*ChangeStream)(nil),               // 15: tidemark.backup.v1.ChangeStream
+	(*Run)(nil),                        // 16: tidemark.backup.v1.Run
+	(*StreamExpiry)(nil),               // 17: tidemark.backup.v1.StreamExpiry
+	(*FileIndex)(nil),                  // 18: tidemark.backup.v1.FileIndex
+	(*Piece)(nil),                      // 19: tidemark.backup.v1.Piece
+	(*tidemarkpb.BackupSchedule)(nil),  // 20: tidemark.v1.BackupSchedule
+	(*tidemarkpb.NamedSeal)(nil),       // 21: tidemark.v1.NamedSeal
+	(*tidemarkpb.RetentionPolicy)(nil), // 22: tidemark.v1.RetentionPolicy
+	(*shardpb.Receipt)(nil),            // 23: tidemark.shard.v1.Receipt
+	(tidemarkpb.PurgeState)(0),         // 24: tidemark.v1.PurgeState
+	(*tidemarkpb.Hold)(nil),            // 25: tidemark.v1.Hold
+	(*tidemarkpb.Row)(nil),             // 26: tidemark.v1.Row
+	(*tidemarkpb.StaleSpan)(nil),       // 27: tidemark.v1.StaleSpan
+	(*tidemarkpb.Span)(nil),            // 28: tidemark.v1.Span
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
@@ -1411,16 +1599,16 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	4,  // 4: tidemark.backup.v1.Segment.added_rules:type_name -> tidemark.backup.v1.SpanRules
 	7,  // 5: tidemark.backup.v1.Segment.settings:type_name -> tidemark.backup.v1.ClusterSettings
 	6,  // 6: tidemark.backup.v1.Segment.marks:type_name -> tidemark.backup.v1.PurgeMark
-	14, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
-	15, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
+	16, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
+	17, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
 	12, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	18, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	19, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
-	20, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
-	21, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	22, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	23, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	24, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	20, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	21, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	22, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	23, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	24, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	25, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	26, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
 	8,  // 17: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
 	5,  // 18: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
 	3,  // 19: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
@@ -1430,16 +1618,20 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	7,  // 23: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
 	6,  // 24: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
 	12, // 25: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	14, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	13, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
-	25, // 28: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	17, // 29: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	25, // 30: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	16, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	15, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	13, // 28: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
+	14, // 29: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
+	27, // 30: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
+	25, // 31: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
+	28, // 32: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	19, // 33: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	28, // 34: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -1453,7 +1645,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

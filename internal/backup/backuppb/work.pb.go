@@ -41,8 +41,12 @@ type Attachment struct {
 	HeldThrough uint64 `protobuf:"fixed64,8,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
 	// With a schedule: change files start here, and no base that they continue is older.
 	ChangeStartTimestamp uint64 `protobuf:"fixed64,9,opt,name=change_start_timestamp,json=changeStartTimestamp,proto3" json:"change_start_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest segment that the cluster may have appended, its Summary.append_token, and that of the segment before it.
+	AppendSequence      uint64 `protobuf:"varint,20,opt,name=append_sequence,json=appendSequence,proto3" json:"append_sequence,omitempty"`
+	AppendToken         uint64 `protobuf:"fixed64,21,opt,name=append_token,json=appendToken,proto3" json:"append_token,omitempty"`
+	PreviousAppendToken uint64 `protobuf:"fixed64,22,opt,name=previous_append_token,json=previousAppendToken,proto3" json:"previous_append_token,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Attachment) Reset() {
@@ -138,13 +142,36 @@ func (x *Attachment) GetChangeStartTimestamp() uint64 {
 	return 0
 }
 
+func (x *Attachment) GetAppendSequence() uint64 {
+	if x != nil {
+		return x.AppendSequence
+	}
+	return 0
+}
+
+func (x *Attachment) GetAppendToken() uint64 {
+	if x != nil {
+		return x.AppendToken
+	}
+	return 0
+}
+
+func (x *Attachment) GetPreviousAppendToken() uint64 {
+	if x != nil {
+		return x.PreviousAppendToken
+	}
+	return 0
+}
+
 // RestorePart lists the files that hold the rows of span at timestamp.
 type RestorePart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Base          *Run                   `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
-	Changes       []*Run                 `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Span      *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Base      *Run                   `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	Changes   []*Run                 `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// One for each take-over between base and timestamp, oldest first.
+	Rollbacks     []*Rollback `protobuf:"bytes,20,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +234,120 @@ func (x *RestorePart) GetChanges() []*Run {
 	return nil
 }
 
+func (x *RestorePart) GetRollbacks() []*Rollback {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
+}
+
+// Rollback says that of the writes that committed in (start_timestamp, end_timestamp], a restore has applied only the purges.
+type Rollback struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"fixed64,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	EndTimestamp   uint64                 `protobuf:"fixed64,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	// As in RestoredState.
+	UndonePurges  []string `protobuf:"bytes,3,rep,name=undone_purges,json=undonePurges,proto3" json:"undone_purges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rollback) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *Rollback) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
+func (x *Rollback) GetUndonePurges() []string {
+	if x != nil {
+		return x.UndonePurges
+	}
+	return nil
+}
+
+// PlanPage is a directory's setting with some stale spans of the restore in progress.
+type PlanPage struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	StaleSpans    []*tidemarkpb.StaleSpan `protobuf:"bytes,1,rep,name=stale_spans,json=staleSpans,proto3" json:"stale_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanPage) Reset() {
+	*x = PlanPage{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanPage) ProtoMessage() {}
+
+func (x *PlanPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanPage.ProtoReflect.Descriptor instead.
+func (*PlanPage) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlanPage) GetStaleSpans() []*tidemarkpb.StaleSpan {
+	if x != nil {
+		return x.StaleSpans
+	}
+	return nil
+}
+
 // RestoreRecord is the directory's setting that describes the cluster's last restore.
 type RestoreRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,13 +373,16 @@ type RestoreRecord struct {
 	MayHaveLostNames bool `protobuf:"varint,20,opt,name=may_have_lost_names,json=mayHaveLostNames,proto3" json:"may_have_lost_names,omitempty"`
 	// Those of the ledger's ClusterSettings.
 	EarlierLostPeriods []*LostPeriod `protobuf:"bytes,21,rep,name=earlier_lost_periods,json=earlierLostPeriods,proto3" json:"earlier_lost_periods,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Random, or zero before cluster version 4. With it, the exact stale spans are those of restore, or else in plan_page_count settings.
+	PlanId        uint64 `protobuf:"fixed64,30,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
+	PlanPageCount uint32 `protobuf:"varint,31,opt,name=plan_page_count,json=planPageCount,proto3" json:"plan_page_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +394,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +407,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreRecord) GetId() uint64 {
@@ -357,6 +501,20 @@ func (x *RestoreRecord) GetEarlierLostPeriods() []*LostPeriod {
 	return nil
 }
 
+func (x *RestoreRecord) GetPlanId() uint64 {
+	if x != nil {
+		return x.PlanId
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetPlanPageCount() uint32 {
+	if x != nil {
+		return x.PlanPageCount
+	}
+	return 0
+}
+
 // WorkRequest asks a node to open a repository, and for at most one operation on it.
 type WorkRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -383,7 +541,7 @@ type WorkRequest struct {
 
 func (x *WorkRequest) Reset() {
 	*x = WorkRequest{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +553,7 @@ func (x *WorkRequest) String() string {
 func (*WorkRequest) ProtoMessage() {}
 
 func (x *WorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +566,7 @@ func (x *WorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
 func (*WorkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkRequest) GetUrl() string {
@@ -493,7 +651,7 @@ type WorkResponse struct {
 
 func (x *WorkResponse) Reset() {
 	*x = WorkResponse{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +663,7 @@ func (x *WorkResponse) String() string {
 func (*WorkResponse) ProtoMessage() {}
 
 func (x *WorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +676,7 @@ func (x *WorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
 func (*WorkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkResponse) GetError() *tidemarkpb.Error {
@@ -553,7 +711,7 @@ type ChangeProgress struct {
 
 func (x *ChangeProgress) Reset() {
 	*x = ChangeProgress{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +723,7 @@ func (x *ChangeProgress) String() string {
 func (*ChangeProgress) ProtoMessage() {}
 
 func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +736,7 @@ func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
 func (*ChangeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeProgress) GetAttachmentId() uint64 {
@@ -599,7 +757,7 @@ var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\n" +
-	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\x88\x03\n" +
+	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\x88\x04\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
@@ -610,12 +768,23 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x14requested_sync_count\x18\x06 \x01(\x04R\x12requestedSyncCount\x12.\n" +
 	"\x13finished_sync_count\x18\a \x01(\x04R\x11finishedSyncCount\x12!\n" +
 	"\fheld_through\x18\b \x01(\x06R\vheldThrough\x124\n" +
-	"\x16change_start_timestamp\x18\t \x01(\x06R\x14changeStartTimestamp\"\xb2\x01\n" +
+	"\x16change_start_timestamp\x18\t \x01(\x06R\x14changeStartTimestamp\x12'\n" +
+	"\x0fappend_sequence\x18\x14 \x01(\x04R\x0eappendSequence\x12!\n" +
+	"\fappend_token\x18\x15 \x01(\x06R\vappendToken\x122\n" +
+	"\x15previous_append_token\x18\x16 \x01(\x06R\x13previousAppendToken\"\xee\x01\n" +
 	"\vRestorePart\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
-	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\"\xd3\x04\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\x12:\n" +
+	"\trollbacks\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.RollbackR\trollbacks\"}\n" +
+	"\bRollback\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x06R\x0estartTimestamp\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x06R\fendTimestamp\x12#\n" +
+	"\rundone_purges\x18\x03 \x03(\tR\fundonePurges\"C\n" +
+	"\bPlanPage\x127\n" +
+	"\vstale_spans\x18\x01 \x03(\v2\x16.tidemark.v1.StaleSpanR\n" +
+	"staleSpans\"\x94\x05\n" +
 	"\rRestoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x12.\n" +
@@ -632,7 +801,9 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	" \x01(\x06R\tclusterId\x12%\n" +
 	"\x0erows_timestamp\x18\v \x01(\x06R\rrowsTimestamp\x12-\n" +
 	"\x13may_have_lost_names\x18\x14 \x01(\bR\x10mayHaveLostNames\x12P\n" +
-	"\x14earlier_lost_periods\x18\x15 \x03(\v2\x1e.tidemark.backup.v1.LostPeriodR\x12earlierLostPeriods\"\xf9\x03\n" +
+	"\x14earlier_lost_periods\x18\x15 \x03(\v2\x1e.tidemark.backup.v1.LostPeriodR\x12earlierLostPeriods\x12\x17\n" +
+	"\aplan_id\x18\x1e \x01(\x06R\x06planId\x12&\n" +
+	"\x0fplan_page_count\x18\x1f \x01(\rR\rplanPageCount\"\xf9\x03\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
@@ -666,47 +837,52 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
 	(*RestorePart)(nil),                      // 1: tidemark.backup.v1.RestorePart
-	(*RestoreRecord)(nil),                    // 2: tidemark.backup.v1.RestoreRecord
-	(*WorkRequest)(nil),                      // 3: tidemark.backup.v1.WorkRequest
-	(*WorkResponse)(nil),                     // 4: tidemark.backup.v1.WorkResponse
-	(*ChangeProgress)(nil),                   // 5: tidemark.backup.v1.ChangeProgress
-	(*tidemarkpb.BackupStatus)(nil),          // 6: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),           // 7: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),                  // 8: tidemark.v1.Span
-	(*Run)(nil),                              // 9: tidemark.backup.v1.Run
-	(*tidemarkpb.Restore)(nil),               // 10: tidemark.v1.Restore
-	(*tidemarkpb.RestoreClusterRequest)(nil), // 11: tidemark.v1.RestoreClusterRequest
-	(*LostPeriod)(nil),                       // 12: tidemark.backup.v1.LostPeriod
-	(*tidemarkpb.Error)(nil),                 // 13: tidemark.v1.Error
-	(*Piece)(nil),                            // 14: tidemark.backup.v1.Piece
+	(*Rollback)(nil),                         // 2: tidemark.backup.v1.Rollback
+	(*PlanPage)(nil),                         // 3: tidemark.backup.v1.PlanPage
+	(*RestoreRecord)(nil),                    // 4: tidemark.backup.v1.RestoreRecord
+	(*WorkRequest)(nil),                      // 5: tidemark.backup.v1.WorkRequest
+	(*WorkResponse)(nil),                     // 6: tidemark.backup.v1.WorkResponse
+	(*ChangeProgress)(nil),                   // 7: tidemark.backup.v1.ChangeProgress
+	(*tidemarkpb.BackupStatus)(nil),          // 8: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 9: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 10: tidemark.v1.Span
+	(*Run)(nil),                              // 11: tidemark.backup.v1.Run
+	(*tidemarkpb.StaleSpan)(nil),             // 12: tidemark.v1.StaleSpan
+	(*tidemarkpb.Restore)(nil),               // 13: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 14: tidemark.v1.RestoreClusterRequest
+	(*LostPeriod)(nil),                       // 15: tidemark.backup.v1.LostPeriod
+	(*tidemarkpb.Error)(nil),                 // 16: tidemark.v1.Error
+	(*Piece)(nil),                            // 17: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	6,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	7,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
-	8,  // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	9,  // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	9,  // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
-	10, // 5: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
-	8,  // 6: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
-	11, // 7: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	12, // 8: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	9,  // 9: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	9,  // 10: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
-	1,  // 11: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
-	1,  // 12: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
-	2,  // 13: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	13, // 14: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	9,  // 15: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	14, // 16: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	9,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	10, // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	11, // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	11, // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	2,  // 5: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
+	12, // 6: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
+	13, // 7: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	10, // 8: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	14, // 9: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	15, // 10: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	11, // 11: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	11, // 12: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	1,  // 13: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
+	1,  // 14: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
+	4,  // 15: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
+	16, // 16: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	11, // 17: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	17, // 18: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -721,7 +897,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
