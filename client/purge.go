@@ -13,7 +13,7 @@ const erasurePollInterval = time.Second
 // GetPurge returns the receipt of WriteResult.PurgeID, with its erasure state and what delays it.
 // It returns nil, without an error, if the cluster has no such receipt.
 func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, error) {
-	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Id: purgeID})
+	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Id: purgeID, ReadsLedgerState: true})
 }
 
 // WaitForErasure returns the receipt once no file of any node holds a version that the purge covers,

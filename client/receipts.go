@@ -13,7 +13,7 @@ func (client *Client) GetNamedPurge(ctx context.Context, name string) (*pb.Purge
 	if failure := pb.ValidateText("name", name); failure != nil {
 		return nil, convertError(failure, nil)
 	}
-	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Name: name})
+	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Name: name, ReadsLedgerState: true})
 }
 
 // ListPurgesOptions selects one page of receipts.
@@ -33,7 +33,7 @@ type ListPurgesOptions struct {
 // ListPurges returns one page of receipts, newest first. The last page has an empty NextPageToken.
 func (client *Client) ListPurges(ctx context.Context, options ListPurgesOptions) (*pb.ListPurgesResponse, error) {
 	request := &pb.ListPurgesRequest{CommittedAfter: uint64(options.CommittedAfter), Limit: options.Limit,
-		PageToken: options.PageToken, WaitForReceipts: options.WaitsForReceipts}
+		PageToken: options.PageToken, WaitForReceipts: options.WaitsForReceipts, ReadsLedgerState: true}
 	if options.Span != nil {
 		request.Span = options.Span.toProto()
 	}

@@ -528,7 +528,9 @@ type CommitPlan struct {
 	MinTimestamp uint64 `protobuf:"fixed64,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	IsExact      bool   `protobuf:"varint,2,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	// The write crosses shards, and its preconditions and adds are read before the decision.
-	IsVerified    bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	IsVerified bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// If not zero, the write aborts if the key of a point delete has a row above this timestamp. The rerun of a named purge sets it.
+	KeyCutoff     uint64 `protobuf:"fixed64,10,opt,name=key_cutoff,json=keyCutoff,proto3" json:"key_cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +584,13 @@ func (x *CommitPlan) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
+}
+
+func (x *CommitPlan) GetKeyCutoff() uint64 {
+	if x != nil {
+		return x.KeyCutoff
+	}
+	return 0
 }
 
 // Precondition is evaluated on one key at the write's commit timestamp. Set if_timestamp or if_absent.
@@ -3154,13 +3163,16 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x03add\x18\x03 \x01(\x12H\x02R\x03add\x88\x01\x01B\x17\n" +
 	"\x15_key_timestamp_offsetB\x19\n" +
 	"\x17_value_timestamp_offsetB\x06\n" +
-	"\x04_add\"m\n" +
+	"\x04_add\"\x8c\x01\n" +
 	"\n" +
 	"CommitPlan\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x06R\fminTimestamp\x12\x19\n" +
 	"\bis_exact\x18\x02 \x01(\bR\aisExact\x12\x1f\n" +
 	"\vis_verified\x18\x03 \x01(\bR\n" +
-	"isVerified\"\xc8\x01\n" +
+	"isVerified\x12\x1d\n" +
+	"\n" +
+	"key_cutoff\x18\n" +
+	" \x01(\x06R\tkeyCutoff\"\xc8\x01\n" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +

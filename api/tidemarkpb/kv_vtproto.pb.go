@@ -340,6 +340,12 @@ func (m *CommitPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyCutoff))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.IsVerified {
 		i--
 		if m.IsVerified {
@@ -2871,6 +2877,9 @@ func (m *CommitPlan) SizeVT() (n int) {
 	if m.IsVerified {
 		n += 2
 	}
+	if m.KeyCutoff != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4473,6 +4482,16 @@ func (m *CommitPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVerified = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCutoff", wireType)
+			}
+			m.KeyCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10784,6 +10803,16 @@ func (m *CommitPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsVerified = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCutoff", wireType)
+			}
+			m.KeyCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,11 @@ func (request *WriteRequest) IsKeyPurge() bool {
 	return request.IsPurge() && len(request.RangeDeletes) == 0
 }
 
+// HasPuts reports whether the write has a mutation that is no point delete.
+func (request *WriteRequest) HasPuts() bool {
+	return slices.ContainsFunc(request.Mutations, func(mutation *Mutation) bool { return !mutation.Delete })
+}
+
 // validatePurgeKeys checks the point deletes of a purge.
 func (request *WriteRequest) validatePurgeKeys() *Error {
 	if !request.IsPurge() {

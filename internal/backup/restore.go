@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -96,13 +97,15 @@ func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backupp
 		if err != nil {
 			return err
 		}
-		return source.resolveClusterUndo(record.Restore)
+		return runInOrder(func() error { return source.resolveClusterUndo(record.Restore) },
+			func() error { return source.listPartialBatches(record.Restore) })
 	})
 	if err != nil {
 		return nil, err
 	}
 	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
+	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
 	return record, task.probeNodes(source.url, source.GetID())
 }
 
@@ -249,6 +252,10 @@ func (step *restoreStep) finishRows() error {
 func (step *restoreStep) fixLedger() error {
 	ledger := step.source.Ledger
 	_, err := step.makePlan()
+	listed := &pb.Restore{Source: step.record.Restore.Source}
+	if err == nil { // The ledger may have grown since the plan.
+		err = step.runBlocking(func() error { return step.source.listPartialBatches(listed) })
+	}
 	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
 		err = runInOrder(step.confirmState, func() error { return step.takeOver(step.source, nil) })
 	}
@@ -259,6 +266,10 @@ func (step *restoreStep) fixLedger() error {
 		enterNextState(record)
 		record.Restore.LedgerTimestamp, record.LedgerSequence = ledger.State.Summary.LedgerTimestamp, ledger.State.Sequence
 		record.Timestamp, record.RequestTimestampBound = uint64(ledger.GetHighestTimestamp()+1), ledger.State.Summary.RequestTimestampBound
+		record.Restore.PartialBatchCount, record.Restore.PartialBatchIds = listed.PartialBatchCount, listed.PartialBatchIds
+		if version.PartialBatches.IsEnabled(step.Directory.GetClusterVersion()) {
+			record.EarlierLostPeriods = ledger.State.Settings.GetLostPeriods()
+		}
 	})
 }
 
@@ -273,10 +284,11 @@ func (task *task) takeOver(source *source, marks []*backuppb.PurgeMark) error {
 	return addURL(source.url, task.appendSegment(source.Ledger, segment))
 }
 
+// openShards expires the requests that have waited for the shards: a named purge among them has read its name before the ledger's arrived.
 func (step *restoreStep) openShards(finalState pb.RestoreState) error {
 	err := step.logRestore(&shardpb.Restore{
 		Id: step.record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}), AfterTimestamp: step.record.RowsTimestamp,
-		Timestamp: step.record.Timestamp, RequestThreshold: step.record.RequestTimestampBound,
+		Timestamp: step.record.Timestamp, RequestThreshold: max(step.record.RequestTimestampBound, step.record.RowsTimestamp),
 	})
 	if err != nil {
 		return err

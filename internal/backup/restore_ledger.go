@@ -149,21 +149,23 @@ func (task *task) restoreReceiptFile(opened *repository.Repository, request *bac
 func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *backuppb.RestoreRecord) error {
 	states, err := task.readMarks()
 	_, expiredThrough, expiryError := task.newReceiptCatalog().ReadExpiryBounds(task.ctx)
-	err = cmp.Or(err, expiryError, task.awaitCall(task.Directory.SyncRecords))
-	selected, holds := record.Restore.Source, task.Purges.Holds.ListLegalHolds()
+	err = cmp.Or(err, expiryError)
+	selected := record.Restore.Source
 	for batch := range divideBatches(recorded, (*backuppb.LedgerReceipt).SizeVT, receiptBatchBytes) {
-		var receipts []*shardpb.Receipt
+		var receipts, ambiguous []*shardpb.Receipt
 		var marks []receipt.Mark
-		claims := map[string][]byte{}
+		claims, ambiguousClaims := map[string][]byte{}, map[string][]byte{}
 		for _, next := range batch {
 			purge := next.Receipt.ToPurge()
 			if next.Sequence > record.LedgerSequence || !purge.OverlapsSpan(selected.Span.GetKeySpan()) {
 				continue
 			}
 			receipts = append(receipts, next.Receipt)
-			// The name of a purge that was given up, or whose receipt had expired, may belong to a later one.
-			if states[purge.Id] != pb.PurgeState_PURGE_STATE_GIVEN_UP && (purge.CommitTimestamp > uint64(expiredThrough) || purge.IsHeldBy(holds)) {
+			// The name of a purge that was given up, and maybe undone, or whose receipt had expired, may belong to a later one.
+			if states[purge.Id] == 0 && purge.CommitTimestamp > uint64(expiredThrough) && len(next.Claim) > 0 {
 				claims[purge.Id] = next.Claim
+			} else {
+				ambiguous, ambiguousClaims[purge.Id] = append(ambiguous, next.Receipt), next.Claim
 			}
 			if isPurgeNamed(selected, next.Receipt) && isLaterPurge(record.Restore, purge) {
 				marks = append(marks, receipt.Mark{PurgeID: purge.Id, State: pb.PurgeState_PURGE_STATE_UNDONE})
@@ -174,6 +176,9 @@ func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *ba
 		}
 		if err == nil {
 			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreReceipts(receipts, claims, done) })
+		}
+		if err == nil {
+			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.RestoreNames(ambiguous, ambiguousClaims, done) })
 		}
 	}
 	return err

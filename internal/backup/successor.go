@@ -99,15 +99,19 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		func() error { return task.takeOver(&source{Ledger: ledger, url: url}, marks) })
 }
 
-// storeMissingReceipts gives none of them its name, which the successor's clients may have used again.
+// storeMissingReceipts also restores their names and claims, unless the successor's clients have used those again.
 func (task *task) storeMissingReceipts(recorded []*backuppb.LedgerReceipt) (err error) {
 	for batch := range slices.Chunk(recorded, pb.MaxValueBytes/(4*pb.MaxKeyBytes)) {
 		var receipts []*shardpb.Receipt
+		claims := map[string][]byte{}
 		for _, next := range batch {
-			receipts = append(receipts, next.Receipt)
+			receipts, claims[next.Receipt.GetPurgeID()] = append(receipts, next.Receipt), next.Claim
 		}
 		if err == nil {
-			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreMissingReceipts(receipts, done) })
+			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.StoreMissingReceipts(slices.Clone(receipts), done) })
+		}
+		if err == nil {
+			err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Receipts.RestoreNames(receipts, claims, done) })
 		}
 	}
 	return err

@@ -90,6 +90,7 @@ func (restore *restoreCommand) printPlan(writer io.Writer, planned *pb.Restore) 
 		printRow(writer, "Undone:", purgeID)
 	}
 	restore.printStaleSpans(writer, planned.StaleSpans)
+	printPartialBatches(writer, planned)
 }
 
 func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *client.Client) error {
@@ -125,5 +126,6 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		printRow(writer, "Restored:", fmt.Sprintf("%s (%s)", formatCount(status.Restore.RestoredRowCount, "row"),
 			formatByteCount(status.Restore.RestoredRowBytes)))
 		restore.printPlan(writer, status.Restore)
+		printRow(writer, "Next:", restoreNextStep)
 	})
 }

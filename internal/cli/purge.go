@@ -46,7 +46,7 @@ func (app *app) waitForReceipt(ctx context.Context, purgeID string) (receipt *pb
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	if purges, err := app.connectPurges(); err == nil {
-		receipt, _ = purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID})
+		receipt, _ = purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID, ReadsLedgerState: true})
 	}
 	return receipt
 }
@@ -170,7 +170,7 @@ func newPurgeListCommand(app *app) *cobra.Command {
 			if limit <= 0 {
 				return newInputError("--limit is %d, expected at least 1", limit)
 			}
-			request := &pb.ListPurgesRequest{CommittedAfter: uint64(since), Limit: uint32(min(limit, purgePageLength))}
+			request := &pb.ListPurgesRequest{CommittedAfter: uint64(since), Limit: uint32(min(limit, purgePageLength)), ReadsLedgerState: true}
 			if !spans.isEmpty() {
 				span, err := spans.getSpan(app)
 				if err != nil {
@@ -247,9 +247,9 @@ func (app *app) summarizeDeletes(purge *pb.Purge) (summary string) {
 // makePurgeRequest takes reference as an ID if it has the form of one, and otherwise as a name.
 func makePurgeRequest(reference string) *pb.GetPurgeRequest {
 	if _, isID := shardpb.ParsePurgeID(reference); isID {
-		return &pb.GetPurgeRequest{Id: strings.ToLower(reference)}
+		return &pb.GetPurgeRequest{Id: strings.ToLower(reference), ReadsLedgerState: true}
 	}
-	return &pb.GetPurgeRequest{Name: reference}
+	return &pb.GetPurgeRequest{Name: reference, ReadsLedgerState: true}
 }
 
 func newPurgeStatusCommand(app *app) *cobra.Command {

@@ -43,6 +43,9 @@ const finishStatement = `By finishing the recovery, you state that:
   3. Each recent 'purge undo' or 'import --undo' that began before the recovery was repeated.
      Otherwise its purge can be reported as erased while the restored rows exist.`
 
+const restoreFinishStatement = `The cluster was restored. By finishing, you state that each named purge that was interrupted, or that the
+ledger lacks, was rerun with its first cutoff, or will never be rerun. An unknown name then takes a new cutoff.`
+
 const (
 	// nodeStartTimeout bounds the whole command's wait for nodes that read their files.
 	nodeStartTimeout     = 30 * time.Minute
@@ -64,7 +67,8 @@ func newRecoverCommand(app *app) *cobra.Command {
 		},
 	}
 	finish := &cobra.Command{
-		Use: "finish", Short: "State that the disks which a recovery left behind are wiped, and its interrupted purges settled", Args: cobra.NoArgs,
+		Use: "finish", Short: "State that the disks which a recovery left behind are wiped, and the purges that it or a restore lost are settled",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return app.finishRecovery(command.Context(), isConfirmed)
 		},
@@ -294,13 +298,22 @@ func (app *app) finishRecovery(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
+	if restore := cluster.Backup.GetRestore(); restore != nil && restore.State < pb.RestoreState_RESTORE_STATE_COMPLETE {
+		return newExitError(exitUnavailable, "the restore is not complete yet")
+	}
 	if cluster.IsRecoveryUnfinished {
 		app.printProgress(finishStatement, cluster.ClusterId)
-		if !isConfirmed {
-			if err := app.confirmAction("Finish the recovery?"); err != nil {
-				return err
-			}
+	}
+	if cluster.NeedsRestoreFinish {
+		app.printProgress(restoreFinishStatement)
+	}
+	isUnfinished := cluster.IsRecoveryUnfinished || cluster.NeedsRestoreFinish
+	if isUnfinished && !isConfirmed {
+		if err := app.confirmAction("Finish the recovery?"); err != nil {
+			return err
 		}
+	}
+	if isUnfinished {
 		ctx, cancel := app.newRequestContext(ctx)
 		defer cancel()
 		if _, err := admin.FinishRecovery(ctx, &pb.FinishRecoveryRequest{ClusterId: cluster.ClusterId}); err != nil {

@@ -93,6 +93,9 @@ func (coordinator *Coordinator) ListRetention(cursor RetentionCursor, done func(
 }
 
 func (handler *shardHandler) listRetention(state *shard.State) *coordinatorpb.ShardResponse {
+	if state.IsRestoring() {
+		return &coordinatorpb.ShardResponse{Error: state.NewRestoringError()}
+	}
 	query := handler.request.ListRetention
 	response, read, byteCount := &coordinatorpb.ShardResponse{}, query.Span.GetKeySpan(), 0
 	for policy := range state.Retention.ListPolicies(read) {

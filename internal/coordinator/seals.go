@@ -110,6 +110,9 @@ func (coordinator *Coordinator) ListSeals(span keyspan.Span, done func(*pb.ListS
 }
 
 func (handler *shardHandler) listSeals(state *shard.State) *coordinatorpb.ShardResponse {
+	if state.IsRestoring() {
+		return &coordinatorpb.ShardResponse{Error: state.NewRestoringError()}
+	}
 	if state.HasSealingPart(handler.request.ListSeals.GetKeySpan()) { // It may have committed.
 		return &coordinatorpb.ShardResponse{Error: state.NewSealingConflict()}
 	}

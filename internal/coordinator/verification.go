@@ -17,7 +17,7 @@ import (
 // preconditions and adds there, and decides. It leaves no state on the shards that it reads.
 func (commit *commit) verifyWrite(highestPrepare hlc.Timestamp) {
 	request, job := commit.request, commit.beginStep(prepareTimeout)
-	keys := request.ListReadKeys()
+	keys := shardpb.ListEvaluatedKeys(request)
 	keySpans := make(spanSet, len(keys))
 	for index, key := range keys {
 		keySpans[index] = keyspan.FromKey(key)
@@ -55,8 +55,8 @@ func (commit *commit) verifyWrite(highestPrepare hlc.Timestamp) {
 			slices.SortFunc(rows, func(left, right *pb.Row) int { return bytes.Compare(left.Key, right.Key) })
 			evaluation := shardpb.EvaluateReads(request, keyspan.Span{}, rows, timestamp)
 			commit.proposeDecision(&shardpb.Decide{
-				Id: request.Id, Commit: evaluation.Failure == nil, HighestPrepareTimestamp: uint64(timestamp), DefersResolution: true,
-				CommitTimestamp: uint64(timestamp), Counters: evaluation.Counters, ReadFailure: evaluation.Failure,
+				Id: request.Id, Commit: evaluation.Failure == nil && !evaluation.HasNewerRow, HighestPrepareTimestamp: uint64(timestamp),
+				DefersResolution: true, CommitTimestamp: uint64(timestamp), Counters: evaluation.Counters, ReadFailure: evaluation.Failure,
 			})
 		})
 	})

@@ -38,7 +38,7 @@ func (job *job) sendWrite(original *pb.WriteRequest, cutoff, idTimestamp uint64,
 		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence, AfterTimestamp: original.AfterTimestamp,
 		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
 		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition, SealChange: original.SealChange,
-		Preconditions: original.Preconditions,
+		Preconditions: original.Preconditions, Plan: original.Plan,
 	}
 	if original.Id == nil {
 		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: cmp.Or(idTimestamp, uint64(coordinator.options.Clock.GetPhysicalTime()))}

@@ -27,6 +27,11 @@ func (directory *Directory) GetWatermarks() watermark.Map {
 	return marks
 }
 
+// ListEndedRegressions returns this node's copy of the cluster's ended regressions. The caller must not change them.
+func (directory *Directory) ListEndedRegressions() []*directorypb.EndedRegression {
+	return directory.catalog.GetCluster().GetEndedRegressions()
+}
+
 // LowerWatermarks limits the cluster's watermarks to timestamp, from which on a restore has added history to the nodes' files.
 // Otherwise all nodes would count as regressed for as long as that history is held.
 func (directory *Directory) LowerWatermarks(timestamp hlc.Timestamp, done func(*pb.Error)) {

@@ -186,8 +186,7 @@ func (node *Node) startBackups(config Config) {
 		Coordinator: node.Coordinator, Directory: node.Directory, Purges: node.Purges, Access: node.Access,
 		Random: config.Random, Logger: config.Logger,
 	})
-	node.Purges.Receipts.SetBackups(node.Backups)
-	node.Purges.Holds.CheckChange = node.Backups.CheckNoRestore
+	node.Purges.SetBackups(node.Backups)
 }
 
 // authorizeLoad fails unless user may put the keys of rows.

@@ -100,7 +100,7 @@ func New(options Options) *Service {
 	})
 	service.names = named.NewService(named.Options{
 		Names: service.Receipts, Coordinator: options.Coordinator, Directory: options.Directory, RequestIDs: requestIDs,
-		ValidatePurge: service.validatePurge, SendPurge: service.Seals.SendPurge,
+		ValidatePurge: service.validatePurge, SendPurge: service.Seals.SendPurge, FindCutoff: service.Seals.FindCutoff,
 	})
 	options.Loop.Post(func() {
 		options.Directory.WatchSetting(SettingName, service.observeSettings)
@@ -108,6 +108,19 @@ func New(options Options) *Service {
 		service.Receipts.Start()
 	})
 	return service
+}
+
+// Backups is what the purge features need to know about the cluster's repository and its restore.
+type Backups interface {
+	receipt.Backups
+	named.Backups
+}
+
+// SetBackups is called before the loop runs.
+func (service *Service) SetBackups(backups Backups) {
+	service.Receipts.SetBackups(backups)
+	service.names.SetBackups(backups)
+	service.Holds.CheckChange = backups.CheckNoRestore
 }
 
 // GetStats returns the current counters.

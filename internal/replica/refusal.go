@@ -67,6 +67,8 @@ func findRefusal(view *leaderView, resources resourceChecker, next candidate) (f
 	case failure != nil:
 	case !version.ExtendedWrites.IsEnabled(state.ClusterVersion) && rows.IsExtended(): // The node has seen the finalization first.
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has yet to log cluster version %d", shardID, version.ExtendedWrites)
+	case !version.NameCutoffs.IsEnabled(state.ClusterVersion) && rows.GetPlan().GetKeyCutoff() != 0:
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has yet to log cluster version %d", shardID, version.NameCutoffs)
 	case next.isCrossShard && !span.ContainsKey(next.write.GetHomeKey()):
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d on node %d does not hold the write's home key", shardID, view.node)
 	case load != nil && !view.isSettled:

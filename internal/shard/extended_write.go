@@ -16,7 +16,7 @@ import (
 // An extended write has commit timestamps, adds or a list of preconditions. Within one shard, one entry applies it.
 // Otherwise it takes two phases, in which a stamped key stands for the span of the keys that it can still become.
 //
-// A write that crosses shards is verified if it has adds or a list of preconditions:
+// A write that crosses shards is verified if it has adds, a list of preconditions or a key cutoff:
 //
 //	home          write ──────────────────────▶ read ──▶ Decide ──▶ ...
 //	participant           Prepare               read
@@ -43,12 +43,12 @@ func (state *State) ContainsWriteAt(request *pb.WriteRequest, timestamp hlc.Time
 
 // NeedsVerification reports whether request is verified if it takes two phases. It then commits below the timestamp of its Decide.
 func NeedsVerification(request *pb.WriteRequest) bool {
-	return len(request.Preconditions) > 0 || slices.ContainsFunc(request.Mutations, (*pb.Mutation).IsAdd)
+	return len(request.Preconditions) > 0 || slices.ContainsFunc(request.Mutations, (*pb.Mutation).IsAdd) || request.Plan.GetKeyCutoff() != 0
 }
 
 // planWrite completes an extended write that its home shard applies at timestamp.
 func (state *State) planWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) {
-	request.Plan = &pb.CommitPlan{MinTimestamp: uint64(timestamp)}
+	request.Plan = &pb.CommitPlan{MinTimestamp: uint64(timestamp), KeyCutoff: request.Plan.GetKeyCutoff()}
 	if state.ContainsWriteAt(request, timestamp) {
 		request.Plan.IsExact = true
 	} else {
@@ -75,7 +75,7 @@ func (state *State) hasContendedAdd(part *pb.WriteRequest) bool {
 func (machine *Machine) evaluateExtended(request *pb.WriteRequest, timestamp hlc.Timestamp) (_ storedResult, counters []*pb.Row, _ error) {
 	span := machine.state.Descriptor.GetKeySpan()
 	success := storedResult{timestamp: timestamp, cutoff: shardpb.GetCommittedCutoff(request, timestamp)}
-	keys := slices.DeleteFunc(request.ListReadKeys(), func(key []byte) bool { return !span.ContainsKey(key) })
+	keys := slices.DeleteFunc(shardpb.ListEvaluatedKeys(request), func(key []byte) bool { return !span.ContainsKey(key) })
 	if len(keys) == 0 {
 		return success, nil, nil
 	} else if machine.state.hasOtherPartOn(keys, tombstone.RequestID{}, timestamp) {
@@ -89,7 +89,9 @@ func (machine *Machine) evaluateExtended(request *pb.WriteRequest, timestamp hlc
 	defer view.Release()
 	rows, err := readOperands(view, keys, timestamp)
 	evaluation := shardpb.EvaluateReads(request, span, rows, timestamp)
-	if evaluation.Failure != nil {
+	if evaluation.HasNewerRow {
+		return storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED}, nil, err
+	} else if evaluation.Failure != nil {
 		return convertReadFailure(evaluation.Failure), nil, err
 	}
 	return success, evaluation.Counters, err

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // applyLoad stores the rows for which the leader's filter still holds, and sets result.IsLoaded. It reads only what
@@ -37,6 +38,9 @@ func (machine *Machine) applyLoad(load *shardpb.Load, timestamp hlc.Timestamp, r
 		if !isChanged[index] && state.acceptsLoadedKey(row.Key) {
 			machine.tree.PutLoaded(row.Key, row.Value, hlc.Timestamp(row.Timestamp), timestamp)
 			result.IsLoaded[index] = true
+			if version.LoadedOrigins.IsEnabled(state.ClusterVersion) {
+				state.HighestLoadedOrigin = max(state.HighestLoadedOrigin, hlc.Timestamp(row.Timestamp))
+			}
 		}
 	}
 	return nil

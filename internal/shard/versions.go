@@ -55,7 +55,8 @@ func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombston
 		return false, failure
 	}
 	defer view.Release()
-	return view.IsWrittenBy(key, readTimestamp, commit, id)
+	// A load can give another value the same origin, and below the threshold a compaction makes that an ordinary version without an ID.
+	return view.IsWrittenBy(key, readTimestamp, commit, id, readTimestamp > commit && state.HighestLoadedOrigin >= commit)
 }
 
 // acquireHistoryView returns a view that has all versions of query.

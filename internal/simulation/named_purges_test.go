@@ -129,9 +129,9 @@ func TestInterruptedRunKeepsItsCutoff(t *testing.T) {
 		scenario.interruptAfterClaim(gateway, first)
 		later := scenario.servePut(gateway, 2)
 
-		lower, other := scenario.makePurge("job", 1, 2), scenario.makePurge("job", 1, 2)
-		lower.Cutoff, other.Cutoff, other.Purge.CutoffArgument = first.Cutoff-1, later, "2s"
-		for _, refused := range []*pb.WriteRequest{lower, other} {
+		lower, higher, other := scenario.makePurge("job", 1, 2), scenario.makePurge("job", 1, 2), scenario.makePurge("job", 1, 2)
+		lower.Cutoff, higher.Cutoff, other.Cutoff, other.Purge.CutoffArgument = first.Cutoff-1, later, later, "2s"
+		for _, refused := range []*pb.WriteRequest{lower, higher, other} {
 			_, failure := scenario.previewPurge(gateway, refused)
 			require.ErrorContains(t, failure, "choose another name")
 			require.ErrorContains(t, scenario.serveWrite(gateway, refused).Error, "choose another name")
@@ -139,7 +139,7 @@ func TestInterruptedRunKeepsItsCutoff(t *testing.T) {
 		require.True(t, scenario.hasRow(gateway, 1))
 
 		rerun := scenario.makePurge("job", 2, 1)
-		rerun.Cutoff = later
+		rerun.Cutoff, rerun.Purge.CutoffArgument = later, "1s"
 		preview, failure := scenario.previewPurge(gateway, rerun)
 		require.Nil(t, failure)
 		require.True(t, proto.Equal(&pb.CheckPurgeResponse{Cutoff: first.Cutoff, IsInterrupted: true}, preview))

@@ -36,10 +36,12 @@ const (
 	ExtendedWrites Gate = 3
 	// RequestSamples lets a node ask its peers for their busiest key prefixes.
 	RequestSamples Gate = 3
-	// NameCutoffs stores the cutoff of a named purge's point deletes, and that a restore may have lost names.
+	// NameCutoffs stores and verifies the cutoff of a named purge's point deletes, and stores that a restore may have lost names.
 	NameCutoffs Gate = 4
 	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
 	PartialBatches Gate = 4
+	// LoadedOrigins makes a shard record the highest origin of its loaded rows.
+	LoadedOrigins Gate = 4
 	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
 	UndoChecks Gate = 4
 )
@@ -77,8 +79,10 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
-	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
-	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
+	"tidemark.shard.v1.Metadata.highest_loaded_origin": LoadedOrigins,
+	"tidemark.v1.CommitPlan.key_cutoff":                NameCutoffs,
+	"tidemark.purge.v1.Claim.key_cutoff":               NameCutoffs,
+	"tidemark.shard.v1.Receipt.has_puts":               PartialBatches,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's

@@ -30,6 +30,15 @@ keeps a lost name from taking a default cutoff for other spans. What is left nee
 `TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished` covers the refusal. A lost name still accepts a purge of other spans,
 with an explicit cutoff or after `recover finish`, because its fingerprint is lost too.
 
+**Since the ledger restores names.** With a repository, [a lost receipt returns with its name](given-up-name-lost.md), so only the runs of the ledger's last seconds, and interrupted ones, remain.
+The same holds [after a restore](restore-drops-claim.md).
+
+**Why no fix is complete.** Take two histories. In one, a run claims a name on disks that the recovery then loses. In the other, the name is never used. Every surviving disk, and the repository, is
+the same in both, and so is the next request with that name. That request needs a new cutoff in the second history, and must not get one in the first. A cluster can only
+refuse it in both, and does so until `recover finish`; refusing for ever would end all named purges with a default cutoff. Only the caller knows more, and an explicit cutoff passes that on.
+
+A purge whose shards survive could still be recognized by a second store of names on the shards, kept for the receipt retention. That store is not built.
+
 ## A lost undone mark
 
 This part is fixed. A recovery could give up the directory's `undone` mark while a shard kept the rows that the undo had loaded. After `recover finish` the receipt said `erased`.

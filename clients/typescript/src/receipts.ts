@@ -39,12 +39,12 @@ export class Receipts {
 
   /** Returns the receipt of WriteResult.purgeId, or fails with NOT_FOUND. */
   async getById(purgeId: string): Promise<Receipt> {
-    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { id: checkText("purgeId", purgeId) }));
+    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { id: checkText("purgeId", purgeId), readsLedgerState: true }));
   }
 
   /** Returns the receipt of the purge with this name, or fails with NOT_FOUND. */
   async getByName(name: string): Promise<Receipt> {
-    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { name: checkText("name", name) }));
+    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { name: checkText("name", name), readsLedgerState: true }));
   }
 
   /**
@@ -58,6 +58,7 @@ export class Receipts {
       span: options.span === undefined ? undefined : encodeSpan(options.span),
       committedAfter: encodeOptionalTimestamp("committedAfter", options.committedAfter),
       waitForReceipts: true,
+      readsLedgerState: true,
       pageToken: "",
     };
     do {
@@ -70,7 +71,7 @@ export class Receipts {
   /** Returns the receipt once no file of any node holds a covered version. It outlasts outages, and fails with UNAVAILABLE after timeoutMs. */
   async waitForErasure(purgeId: string, timeoutMs = Infinity): Promise<Receipt> {
     const { binding } = this.connection;
-    const request = { id: checkText("purgeId", purgeId) };
+    const request = { id: checkText("purgeId", purgeId), readsLedgerState: true };
     const deadline = performance.now() + checkMilliseconds("timeoutMs", timeoutMs, Infinity);
     const limitDuration = (durationMs: number): number => Math.max(Math.min(durationMs, deadline - performance.now()), 0);
     while (performance.now() < deadline) {

@@ -52,8 +52,8 @@ func (named *namedWrite) readNameUnlessClaimed(done func()) {
 	named.readClaim(func() {
 		options := named.write.Purge
 		isSecondRequest := options.KeepsClaim && !options.ClaimsOnly && !options.ReleasesClaim && !options.Seal
-		if !isSecondRequest || len(named.write.Mutations) > 0 || len(named.getRecoveries()) > 0 || !named.ownsClaim() ||
-			!named.matchesClaim() || named.claim.CutoffArgument != options.CutoffArgument {
+		if !isSecondRequest || len(named.write.Mutations) > 0 || len(named.getRecoveries()) > 0 || named.mayBeLost() ||
+			!named.ownsClaim() || !named.matchesClaim() || named.claim.CutoffArgument != options.CutoffArgument {
 			named.readReceipt(done)
 			return
 		}

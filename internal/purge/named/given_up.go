@@ -16,11 +16,27 @@ import (
 // checkReceipt sets isGivenUp for the receipt of an earlier run, and calls done.
 func (named *namedWrite) checkReceipt(done func()) {
 	receipt := named.receipt
-	named.isGivenUp = !requestid.IsSame(receipt.Id, named.proposed.Id) && named.getRecoveries().FindGivingUp(receipt.ToPurge()) != nil
-	if named.isGivenUp && named.claim == nil {
-		named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
+	if requestid.IsSame(receipt.Id, named.proposed.Id) {
+		done()
+		return
 	}
-	done()
+	named.options.Names.IsGivenUp(receipt, func(isGivenUp bool, failure *pb.Error) {
+		if named.respondIfFailed(convertDirectoryFailure(failure)) {
+			return
+		}
+		if isGivenUp {
+			named.adoptGivenUpRun(receipt.Id, receipt.Cutoff)
+		}
+		done()
+	})
+}
+
+// adoptGivenUpRun sets isGivenUp, and limits the claim to the cutoff of the run id. The stored claim may be absent, or a later one.
+func (named *namedWrite) adoptGivenUpRun(id *pb.RequestId, cutoff uint64) {
+	if named.isGivenUp = true; named.claim == nil {
+		named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: cutoff, Id: id}
+	}
+	named.claim.Cutoff = min(named.claim.Cutoff, cutoff)
 }
 
 func (named *namedWrite) getRecoveries() recovery.History {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -24,7 +23,7 @@ func computeNameSequence(name string) uint64 {
 
 // checkLostRun continues the read of a name that has no receipt. It sets isGivenUp if a run has committed nevertheless, and calls done.
 func (named *namedWrite) checkLostRun(done func()) {
-	if !named.options.Directory.IsRecoveryUnfinished() {
+	if !named.mayBeLost() {
 		named.findLostRun(done)
 		return
 	}
@@ -35,17 +34,31 @@ func (named *namedWrite) checkLostRun(done func()) {
 	})
 }
 
-// checkUnknownName refuses to treat a name as new while a recovery may have lost its first run, unless the request
+// mayBeLost reports whether, by the node's records, the absence of a name does not prove that it has never run.
+func (named *namedWrite) mayBeLost() bool {
+	backups := named.options.Backups
+	return named.options.Directory.IsRecoveryUnfinished() || backups.MayHaveLostNames() || backups.IsSuccessionPending()
+}
+
+// checkUnknownName refuses to treat a name as new while a recovery or a restore may have lost its first run, unless the request
 // only deletes ranges at a cutoff that its caller has fixed.
 func (named *namedWrite) checkUnknownName() *pb.Error {
 	write, argument := named.write, named.write.Purge.CutoffArgument
 	isExplicit := write.Cutoff != 0 && !write.Purge.RequiresClaim &&
 		(argument == "" || strings.Contains(argument, strconv.FormatUint(write.Cutoff, 10)))
-	if !named.options.Directory.IsRecoveryUnfinished() || isExplicit && len(write.Mutations) == 0 && !write.Purge.Seal {
+	if !named.mayBeLost() || isExplicit && len(write.Mutations) == 0 && !write.Purge.Seal {
 		return nil
 	}
-	return pb.NewInvalidError("a recovery may have lost an earlier run of the purge named %q. Until 'tidemark recover finish', "+
-		"an unknown name needs an explicit cutoff, that of its first run if it had one, and no seal, puts or point deletes", named.name)
+	cause, end := "a recovery", "'tidemark recover finish'"
+	switch {
+	case named.options.Directory.IsRecoveryUnfinished():
+	case named.options.Backups.MayHaveLostNames():
+		cause = "a restore"
+	default:
+		end = "the cluster has read the ledger of its backups"
+	}
+	return pb.NewInvalidError("%s may have lost an earlier run of the purge named %q. Until %s, an unknown name needs an explicit cutoff, "+
+		"that of its first run if it had one, and no seal, puts or point deletes", cause, named.name, end)
 }
 
 func (named *namedWrite) findLostRun(done func()) {
@@ -71,10 +84,7 @@ func (named *namedWrite) findLostRun(done func()) {
 		case !slices.ContainsFunc(spans, containsRun):
 			named.respondIfFailed(pb.NewInvalidError("the purge name %q already belongs to a write with other spans; choose another name", named.name))
 		default:
-			if named.isGivenUp = true; named.claim == nil {
-				named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: run.Cutoff, Id: run.Id}
-			}
-			named.claim.Cutoff = min(named.claim.Cutoff, run.Cutoff)
+			named.adoptGivenUpRun(run.Id, run.Cutoff)
 			done()
 		}
 	})

@@ -16,6 +16,7 @@ type Names interface {
 	ReadClaim(name string, done func(claim *purgepb.Claim, version uint64, failure *pb.Error))
 	ReplaceClaim(name string, claim *purgepb.Claim, version uint64, done func(version uint64, failure *pb.Error))
 	FindNamedReceipt(name string, done func(*shardpb.Receipt, *pb.Error))
+	IsGivenUp(receipt *shardpb.Receipt, done func(bool, *pb.Error))
 }
 
 // Options configures a Service.
@@ -24,6 +25,10 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	RequestIDs  requestid.Source
+	// Backups is set by SetBackups.
+	Backups Backups
+	// FindCutoff returns a default cutoff of spans, or a retryable failure.
+	FindCutoff func(spans []*pb.Span, done func(uint64, *pb.Error))
 	// ValidatePurge checks a write that has no result yet at cutoff, and changes nothing.
 	ValidatePurge func(write *pb.WriteRequest, cutoff uint64, done func(*pb.Error))
 	// SendPurge sends a validated write to its home shard.
@@ -31,19 +36,28 @@ type Options struct {
 }
 
 // Service runs the named purges that its node receives. It belongs to the node's loop.
-type Service struct{ options Options }
+type Service struct {
+	options Options
+	// hasCommitted is set once a run through this node has committed. No restore starts in a cluster that has been written to.
+	hasCommitted bool
+}
 
 // NewService returns a service.
 func NewService(options Options) *Service { return &Service{options: options} }
 
 // ServeWrite answers one step of a run.
 func (service *Service) ServeWrite(write *pb.WriteRequest, respond store.Responder) {
-	service.newNamedWrite(write, respond).runAttempt()
+	named := service.newNamedWrite(write, func(response *pb.Response) {
+		service.hasCommitted = service.hasCommitted || response.Write.GetCommitTimestamp() != 0
+		respond(response)
+	})
+	service.confirmNoRestore(named, named.runAttempt)
 }
 
 // PreviewWrite changes nothing. It responds if a run of write would write nothing, and otherwise calls done with its cutoff.
 func (service *Service) PreviewWrite(write *pb.WriteRequest, respond store.Responder, done func(*pb.CheckPurgeResponse)) {
-	service.newNamedWrite(write, respond).previewRun(done)
+	named := service.newNamedWrite(write, respond)
+	service.confirmNoRestore(named, func() { named.previewRun(done) })
 }
 
 // RequireClaim refuses a named write that is not one of the steps of a run. A node cannot tell whether its refusal of such a

@@ -87,6 +87,22 @@ func (named *namedWrite) matchesClaim() bool {
 	return bytes.Equal(named.claim.GetFingerprint(), named.proposed.Fingerprint)
 }
 
+// hasOtherCutoff reports whether the claim's run and the request have specified different cutoffs in different ways.
+// An empty argument stands for an explicit cutoff, except with a seal, and in a claim whose cutoff no known run has supplied.
+func (named *namedWrite) hasOtherCutoff() bool {
+	claim, proposed := named.claim, named.proposed
+	isClaimKnown := claim.GetCutoffArgument() != "" || claim.GetCutoffRunId() != 0
+	isProposedKnown := proposed.CutoffArgument != "" || proposed.Cutoff != 0 && !named.write.Purge.Seal
+	return isClaimKnown && isProposedKnown && claim.CutoffArgument != proposed.CutoffArgument && claim.Cutoff != proposed.Cutoff
+}
+
+// hasOtherMutations reports whether the receipt shows other point deletes or puts than the request has. Older receipts show neither.
+func (named *namedWrite) hasOtherMutations() bool {
+	receipt := named.receipt
+	return len(receipt.Keys) > 0 && !slices.EqualFunc(receipt.Keys, named.write.ListDeletedKeys(), bytes.Equal) ||
+		receipt.HasPuts && !named.write.HasPuts()
+}
+
 func (named *namedWrite) runAttempt() {
 	if named.attemptCount++; named.attemptCount > maxNamedAttemptCount {
 		named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
@@ -140,16 +156,19 @@ func (named *namedWrite) answerFromName() bool {
 			"release 0.1.0, which cannot be rerun; unless 'tidemark purge status' shows this write, choose another name", named.name))
 	case hasOtherFingerprint,
 		receipt != nil && receipt.Seal != named.write.Purge.Seal,
+		receipt != nil && claim == nil && named.hasOtherMutations(),
 		receipt != nil && !slices.EqualFunc(receipt.Spans, shardpb.MergeSpans(named.write.RangeDeletes), isSameSpan):
 		named.respondIfFailed(pb.NewInvalidError(
 			"the purge name %q already belongs to a write with other spans or operations; choose another name", named.name))
-	case claim.GetCutoffArgument() != "" && proposed.CutoffArgument != "" &&
-		claim.CutoffArgument != proposed.CutoffArgument && claim.Cutoff != proposed.Cutoff:
+	case named.hasOtherCutoff():
 		named.respondIfFailed(pb.NewInvalidError(
 			"the purge name %q already belongs to a run with the cutoff %q, but this one has %q; choose another name",
-			named.name, claim.CutoffArgument, proposed.CutoffArgument))
+			named.name, claim.DescribeCutoff(), proposed.DescribeCutoff()))
 	case named.isGivenUp:
 		return named.respondIfFailed(named.checkRepetition())
+	case receipt == nil && claim != nil && named.options.Backups.MayHaveLostNames(): // The claim may precede the restore.
+		return named.respondIfFailed(named.checkUnknownName())
+	case receipt != nil && named.respondIfFailed(named.checkRestoredPuts()):
 	case receipt != nil:
 		commit, cutoff := hlc.Timestamp(receipt.CommitTimestamp), hlc.Timestamp(receipt.Cutoff)
 		result := shardpb.NewWriteResponse(shardpb.ConvertRequestID(receipt.Id), commit, cutoff)
@@ -171,7 +190,8 @@ func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.Requ
 	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
 		if isFound {
 			failure = pb.NewInvalidError(
-				"the purge name %q already belongs to a write with other spans or operations: a value differs; choose another name", named.name)
+				"the purge name %q already belongs to a write with other spans or operations: a value differs. That write has committed "+
+					"as purge %s; choose another name only for a different write", named.name, result.PurgeId)
 		}
 		if !named.respondIfFailed(failure) {
 			named.respond(&pb.Response{Write: result})
@@ -206,7 +226,7 @@ func (named *namedWrite) getRerunCutoff() uint64 {
 
 func (named *namedWrite) claimFreeName() {
 	if !named.respondIfFailed(named.checkFirstRun()) {
-		named.claimAndSend(named.proposed)
+		named.fixKeyCutoff(func() { named.claimAndSend(named.proposed) })
 	}
 }
 
@@ -249,11 +269,15 @@ func (named *namedWrite) takeOverClaim() {
 // inheritClaim completes the claim's run, whose ID cannot commit any more or was given up.
 func (named *namedWrite) inheritClaim() {
 	claim, proposed := named.claim, named.proposed
+	inherited := &purgepb.Claim{
+		Fingerprint: proposed.Fingerprint, Cutoff: named.getRerunCutoff(), CutoffArgument: claim.CutoffArgument,
+		Id: proposed.Id, RunId: proposed.RunId, RunIds: addRun(claim, proposed.RunId), CutoffRunId: claim.CutoffRunId,
+	}
+	if named.storesKeyCutoff() {
+		inherited.KeyCutoff = named.getKeyCutoff()
+	}
 	if !named.respondIfFailed(named.checkClaimedCutoff()) {
-		named.claimAndSend(&purgepb.Claim{
-			Fingerprint: proposed.Fingerprint, Cutoff: named.getRerunCutoff(), CutoffArgument: claim.CutoffArgument,
-			Id: proposed.Id, RunId: proposed.RunId, RunIds: addRun(claim, proposed.RunId), CutoffRunId: claim.CutoffRunId,
-		})
+		named.checkNewerRows(func() { named.claimAndSend(inherited) })
 	}
 }
 
@@ -274,7 +298,11 @@ func (named *namedWrite) sendWrite() {
 		named.respond(&pb.Response{Write: &pb.WriteResponse{Cutoff: named.claim.Cutoff}})
 		return
 	}
-	named.options.SendPurge(named.makeWrite(named.claim), named.handleAnswer)
+	write := named.makeWrite(named.claim)
+	if named.storesKeyCutoff() && !named.isFirstRun() {
+		write.Plan = &pb.CommitPlan{KeyCutoff: named.getKeyCutoff()}
+	}
+	named.checkNewerRows(func() { named.options.SendPurge(write, named.handleAnswer) })
 }
 
 // handleAnswer continues after the write was sent.
@@ -321,7 +349,7 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 			named.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
 				previewRerun := func() {
 					if !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
-						done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
+						named.checkNewerRows(func() { done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true}) })
 					}
 				}
 				if result.GetWrite() == nil || named.isClaimGivenUp() {

@@ -3,8 +3,10 @@ package purgepb
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
+	"strconv"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -39,4 +41,15 @@ func (claim *Claim) RemoveValueHash(receipt *shardpb.Receipt) bool {
 	}
 	claim.Fingerprint = nil
 	return true
+}
+
+// DescribeCutoff returns the cutoff argument, or the cutoff if that is empty.
+func (claim *Claim) DescribeCutoff() string {
+	return cmp.Or(claim.CutoffArgument, strconv.FormatUint(claim.Cutoff, 10))
+}
+
+// BelongsTo reports whether claim, which may be nil, has the request ID of the purge with purgeID.
+func (claim *Claim) BelongsTo(purgeID string) bool {
+	commit, _ := shardpb.ParsePurgeID(purgeID)
+	return claim.GetId() != nil && shardpb.MakePurgeID(shardpb.ConvertRequestID(claim.Id), commit) == purgeID
 }

@@ -16,6 +16,8 @@ type Backups interface {
 	SyncBackupState(done func(*pb.Error))
 	// WaitForMarks succeeds once the ledger, if there is one, has every mark that was stored before the call.
 	WaitForMarks(done func(*pb.Error))
+	// GetRestoreTimestamp returns when a restore had added its last rows, or zero.
+	GetRestoreTimestamp() hlc.Timestamp
 }
 
 // absentBackups applies until SetBackups.
@@ -24,6 +26,7 @@ type absentBackups struct{}
 func (absentBackups) GetBackupState() *BackupState         { return nil }
 func (absentBackups) SyncBackupState(done func(*pb.Error)) { done(nil) }
 func (absentBackups) WaitForMarks(done func(*pb.Error))    { done(nil) }
+func (absentBackups) GetRestoreTimestamp() hlc.Timestamp   { return 0 }
 
 // SetBackups is called before the loop runs.
 func (service *Service) SetBackups(backups Backups) { service.backups = backups }
@@ -39,8 +42,8 @@ type BackupState struct {
 	Cleared watermark.Map
 }
 
-// getExpiryLimit returns watermarks that cover only the purges whose receipts the repository no longer needs.
-func (service *Service) getExpiryLimit() watermark.Map {
+// getRepositoryLimit returns watermarks that cover only the purges whose receipts the repository no longer needs.
+func (service *Service) getRepositoryLimit() watermark.Map {
 	state, now := service.backups.GetBackupState(), service.options.Clock.GetPhysicalTime()
 	if state == nil {
 		return watermark.MakeUnlimited()

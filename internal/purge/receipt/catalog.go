@@ -63,9 +63,16 @@ func (catalog *Catalog) readPage(ctx context.Context, scan *pb.ScanRequest) (row
 
 // scanRows yields the latest rows of span, page by page. An error is yielded last.
 func (catalog *Catalog) scanRows(ctx context.Context, span keyspan.Span, reverse bool, pageLength int) iter.Seq2[*pb.Row, error] {
+	return catalog.scanRowsAfter(ctx, span, 0, reverse, pageLength)
+}
+
+// scanRowsAfter is scanRows for the rows whose timestamps are above writtenAfter.
+func (catalog *Catalog) scanRowsAfter(ctx context.Context, span keyspan.Span, writtenAfter hlc.Timestamp, reverse bool, pageLength int,
+) iter.Seq2[*pb.Row, error] {
 	return func(yield func(*pb.Row, error) bool) {
 		for remaining := pb.NewSpan(span); remaining != nil && !span.IsEmpty(); {
-			rows, unread, err := catalog.readPage(ctx, &pb.ScanRequest{Span: remaining, Reverse: reverse, Limit: uint32(pageLength)})
+			scan := &pb.ScanRequest{Span: remaining, Reverse: reverse, Limit: uint32(pageLength), WrittenAfter: uint64(writtenAfter)}
+			rows, unread, err := catalog.readPage(ctx, scan)
 			if err != nil {
 				yield(nil, err)
 				return

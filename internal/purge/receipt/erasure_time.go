@@ -27,7 +27,7 @@ func (catalog *Catalog) AddErasureTime(ctx context.Context, purge *pb.Purge, pro
 // RecordErasureTime returns a time by which purge, which progress reports as erased, was erased. The time
 // is durable, and changes only if the purge returns to the state committed.
 func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, progress *Progress) (hlc.Timestamp, error) {
-	erased, err := catalog.findErasureTime(ctx, purge)
+	erased, err := catalog.findErasureTime(ctx, purge, progress)
 	if erased == 0 && err == nil {
 		key := []byte(confirmedPrefix + purge.Id)
 		_, err = catalog.ServeSystem(ctx, &pb.Request{Write: &pb.WriteRequest{
@@ -38,7 +38,7 @@ func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, 
 			return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store the time of erasure: %s", failure.Message)
 		}
 		if err == nil || failure != nil { // A mark or another call may have come first.
-			erased, err = catalog.findErasureTime(ctx, purge)
+			erased, err = catalog.findErasureTime(ctx, purge, progress)
 		}
 	}
 	for _, regression := range progress.endedRegressions {
@@ -50,29 +50,30 @@ func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, 
 }
 
 // findErasureTime returns the timestamp of the first row that shows the erasure of purge, or zero.
-func (catalog *Catalog) findErasureTime(ctx context.Context, purge *pb.Purge) (hlc.Timestamp, error) {
-	marked, markErr := catalog.findFirstMark(ctx, purge)
+func (catalog *Catalog) findErasureTime(ctx context.Context, purge *pb.Purge, progress *Progress) (hlc.Timestamp, error) {
+	marked, markErr := catalog.findFirstMark(ctx, purge, progress.restoreTimestamp)
 	confirmation, err := catalog.getRow(ctx, confirmedPrefix+purge.Id)
 	if err = cmp.Or(markErr, err); confirmation == nil || err != nil {
 		return marked, err
 	}
 	if marked == 0 { // A mark may have been written between the two reads, before the confirmation.
-		marked, err = catalog.findFirstMark(ctx, purge)
+		marked, err = catalog.findFirstMark(ctx, purge, progress.restoreTimestamp)
 	}
 	return min(cmp.Or(marked, hlc.MaxTimestamp), hlc.Timestamp(confirmation.Timestamp)), err
 }
 
-// findFirstMark returns when watermarks that cover purge were first recorded, or zero.
-func (catalog *Catalog) findFirstMark(ctx context.Context, purge *pb.Purge) (earliest hlc.Timestamp, _ error) {
+// findFirstMark returns when watermarks that cover purge were first recorded after restoreTimestamp, or zero.
+// Earlier marks describe an empty cluster.
+func (catalog *Catalog) findFirstMark(ctx context.Context, purge *pb.Purge, restoreTimestamp hlc.Timestamp) (earliest hlc.Timestamp, _ error) {
 	before := hlc.Timestamp(purge.CommitTimestamp - 1)
-	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(markPrefix, before), false, 1) {
+	for mark, err := range catalog.scanRowsAfter(ctx, makeSpanAfter(markPrefix, before), restoreTimestamp, false, 1) {
 		if err != nil {
 			return 0, err
 		}
 		earliest = hlc.Timestamp(mark.Timestamp)
 		break
 	}
-	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(partialMarkPrefix, before), false, marksPerDeadline) {
+	for mark, err := range catalog.scanRowsAfter(ctx, makeSpanAfter(partialMarkPrefix, before), restoreTimestamp, false, marksPerDeadline) {
 		var marks directorypb.Watermarks
 		if err = cmp.Or(err, marks.UnmarshalVT(mark.GetValue())); err != nil || earliest != 0 && hlc.Timestamp(mark.Timestamp) >= earliest {
 			return earliest, err

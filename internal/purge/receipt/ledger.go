@@ -13,7 +13,7 @@ import (
 
 // These methods copy receipts to and from a backup's ledger. Those of Catalog start no goroutine, so a coroutine of the loop may call them.
 
-// givenUpPrefix is like undonePrefix, for the purges that a recovery had given up before a restore copied their receipts.
+// givenUpPrefix is like undonePrefix, for the given-up purges whose receipts a restore or a successor has copied from the ledger.
 const givenUpPrefix = "purge-given-up/"
 
 // Mark is a state of a purge that has its own row.
@@ -38,6 +38,15 @@ func (catalog *Catalog) ListMarks(ctx context.Context) (marks []Mark, _ error) {
 		}
 	}
 	return marks, nil
+}
+
+// IsGivenUp reports whether a recovery may have given up the purge of receipt, by the cluster's plans or by a mark.
+func (service *Service) IsGivenUp(receipt *shardpb.Receipt, done func(bool, *pb.Error)) {
+	if service.options.Directory.GetRecoveries().FindGivingUp(receipt.ToPurge()) != nil {
+		done(true, nil)
+		return
+	}
+	service.getRow(givenUpPrefix+receipt.GetPurgeID(), func(mark *pb.Row, failure *pb.Error) { done(mark != nil, failure) })
 }
 
 // ListNewReceipts returns about maxBytes of the receipts that committed above after, and for whose IDs isKnown is false.
@@ -119,7 +128,8 @@ func (service *Service) ReadClaims(receipts []*shardpb.Receipt, done func(map[st
 	service.getNameValues(ClaimRow, receipts, done)
 }
 
-// StoreReceipts publishes receipts from a ledger. claims has, by purge ID, the claim of each receipt that owns its name.
+// StoreReceipts publishes receipts from a ledger. claims has, by purge ID, the claim of each receipt that is known to be
+// the newest with its name. The others need RestoreNames.
 func (service *Service) StoreReceipts(receipts []*shardpb.Receipt, claims map[string][]byte, done func(*pb.Error)) {
 	var rows []*pb.Mutation
 	for _, receipt := range receipts {

@@ -58,7 +58,7 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 		return
 	}
 	expiry.isRunning = true
-	service, scan := expiry.service, &pb.ScanRequest{Span: pb.NewSpan(makePrefixSpan(partialMarkPrefix)), Limit: marksPerDeadline}
+	service, scan := expiry.service, expiry.service.makeMarkScan(makePrefixSpan(partialMarkPrefix))
 	service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
 		expiredCount, decoded := service.countExpiredMarks(marks, elapsed), new(directorypb.Watermarks)
 		if expiredCount == 0 || decoded.UnmarshalVT(marks[expiredCount-1].Value) != nil {

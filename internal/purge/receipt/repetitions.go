@@ -29,6 +29,19 @@ func (catalog *Catalog) ListGivenUp(ctx context.Context, progress *Progress) (fo
 			return nil, err
 		}
 	}
+	for mark, err := range catalog.scanRows(ctx, makePrefixSpan(givenUpPrefix), false, 0) {
+		var purge *pb.Purge
+		if err == nil {
+			purge, err = catalog.FindByID(ctx, string(mark.Key[len(givenUpPrefix):]))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if purge.GetState() == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+			progress.DescribeErasure(purge)
+			found = append(found, purge)
+		}
+	}
 	slices.SortFunc(found, func(left, right *pb.Purge) int { return cmp.Compare(left.Id, right.Id) })
 	return slices.CompactFunc(found, func(left, right *pb.Purge) bool { return left.Id == right.Id }), nil
 }

@@ -3,6 +3,7 @@ package receipt
 import (
 	"crypto/sha256"
 	"fmt"
+	"path"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -33,7 +34,7 @@ func (service *Service) startReplacement() {
 		return
 	}
 	service.isReplacing = true
-	through := min(directory.GetWatermarks().Base, service.getExpiryLimit().Base)
+	through := min(directory.GetWatermarks().Base, service.getRepositoryLimit().Base)
 	queued := keyspan.Span{Start: []byte(unreplacedPrefix), End: makeSpanAfter(unreplacedPrefix, through).Start}
 	(&replacement{service: service}).replacePage(pb.NewSpan(queued))
 }
@@ -96,21 +97,24 @@ func (pass *replacement) readErased(keys [][]byte, done func([]*shardpb.Receipt,
 			return
 		}
 		var receipts []*shardpb.Receipt
-		var undoneKeys [][]byte
+		var markKeys [][]byte
 		for _, row := range rows {
 			if receipt := new(shardpb.Receipt); receipt.UnmarshalVT(row.Value) == nil {
-				receipts, undoneKeys = append(receipts, receipt), append(undoneKeys, []byte(undonePrefix+receipt.GetPurgeID()))
+				receipts = append(receipts, receipt)
+				for _, kind := range markKinds {
+					markKeys = append(markKeys, []byte(kind.prefix+receipt.GetPurgeID()))
+				}
 			}
 		}
-		pass.service.getRows(undoneKeys, func(marks []*pb.Row, failure *pb.Error) {
-			isUndone, erased := map[string]bool{}, receipts[:0]
+		pass.service.getRows(markKeys, func(marks []*pb.Row, failure *pb.Error) {
+			isMarked, erased := map[string]bool{}, receipts[:0]
 			for _, mark := range marks {
-				isUndone[string(mark.Key[len(undonePrefix):])] = true
+				isMarked[path.Base(string(mark.Key))] = true
 			}
 			for _, receipt := range receipts {
 				purge := receipt.ToPurge()
 				pass.progress.DescribeErasure(purge)
-				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isUndone[purge.Id] && len(purge.Backups) == 0 {
+				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isMarked[purge.Id] && len(purge.Backups) == 0 {
 					erased = append(erased, receipt)
 				}
 			}

@@ -8,7 +8,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // marksPerDeadline sets the resolution of the recorded time of erasure.
@@ -50,19 +52,20 @@ func (service *Service) readRunningTime(done func(time.Duration)) {
 // scheduleRetentionPeriod makes the directory's leader record the erasure watermark periodically, and
 // remove the rows that were written before a watermark that is older than the retention. Each step
 // is idempotent, so a failure is left to the next period.
-func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval) {
+func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, names *nameRepair) {
 	options := &service.options
 	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, options.Holds.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
 		service.checkLegacyNames()
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
+			names.startPass()
 			service.startReplacement()
 			service.readRunningTime(func(elapsed time.Duration) {
 				service.markErasure(elapsed)
 				service.expireRows(elapsed)
 			})
 		}
-		service.scheduleRetentionPeriod(hashRemoval)
+		service.scheduleRetentionPeriod(hashRemoval, names)
 	})
 }
 
@@ -99,7 +102,7 @@ func (service *Service) expireRows(elapsed time.Duration) {
 			return
 		}
 		previous := response.Get.Row
-		scan := &pb.ScanRequest{Span: pb.NewSpan(makeSpanAfter(markPrefix, parseExpiryBounds(previous).complete)), Limit: marksPerDeadline}
+		scan := service.makeMarkScan(makeSpanAfter(markPrefix, parseExpiryBounds(previous).complete))
 		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
@@ -116,6 +119,24 @@ func (service *Service) expireRows(elapsed time.Duration) {
 			}
 		})
 	})
+}
+
+// getExpiryLimit returns watermarks that cover only the purges whose receipts may expire by an old mark. A mark does not show
+// that older files have reappeared since: the retention then starts again with the second confirmation.
+func (service *Service) getExpiryLimit() watermark.Map {
+	directory, bound := service.options.Directory, service.options.Clock.GetPhysicalTime().Add(-service.options.GetRetention())
+	limit := watermark.ComputeMin(directory.GetWatermarks(), service.getRepositoryLimit())
+	for _, regression := range directory.ListEndedRegressions() {
+		if hlc.Timestamp(regression.EndTimestamp) > bound {
+			limit = watermark.ComputeMin(limit, watermark.Map{Base: hlc.Timestamp(regression.ErasedThrough)})
+		}
+	}
+	return limit
+}
+
+// makeMarkScan selects the first marks in span, except those from before a restore, which describe an empty cluster.
+func (service *Service) makeMarkScan(span keyspan.Span) *pb.ScanRequest {
+	return &pb.ScanRequest{Span: pb.NewSpan(span), Limit: marksPerDeadline, WrittenAfter: uint64(service.backups.GetRestoreTimestamp())}
 }
 
 // confirmExpiry reports whether mark has expired by the directory's current retention, of which this node's copy may be old.

@@ -76,7 +76,7 @@ func NewService(options Options) *Service {
 
 // Start begins the periodic work, most of which only the directory's leader does. It runs on the loop.
 func (service *Service) Start() {
-	service.scheduleRetentionPeriod(&valueHashRemoval{service: service})
+	service.scheduleRetentionPeriod(&valueHashRemoval{service: service}, &nameRepair{service: service})
 	service.scheduleDirectorySplit()
 }
 

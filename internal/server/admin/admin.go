@@ -187,6 +187,12 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 	if cluster.IsRecoveryUnfinished {
 		cluster.Warnings = append(cluster.Warnings, "no purge becomes erased, and a new purge name needs --cutoff, until 'tidemark recover finish'")
 	}
+	if cluster.NeedsRestoreFinish, err = backend.ReadOnLoop(ctx, server.Loop, server.Node.Backups.MayHaveLostNames); err != nil {
+		return nil, err
+	}
+	if cluster.NeedsRestoreFinish {
+		cluster.Warnings = append(cluster.Warnings, "the restore may have lost purge names, so a new one needs --cutoff until 'tidemark recover finish'")
+	}
 	rateLimits, err := backend.ReadOnLoop(ctx, server.Loop, server.Node.RateLimits.GetStats)
 	if err != nil {
 		return nil, err
@@ -300,8 +306,13 @@ func (service *adminService) FinishRecovery(ctx context.Context, request *pb.Fin
 	}
 	return backend.CallWithRolesCheck(ctx, service.server.Backend, pb.Admin_FinishRecovery_FullMethodName,
 		func(rolesCheck *directory.Change, done func(*pb.FinishRecoveryResponse, *pb.Error)) {
-			service.server.Node.Directory.FinishRecovery(rolesCheck, func(failure *pb.Error) {
-				done(&pb.FinishRecoveryResponse{}, failure)
+			node, finish := service.server.Node, func(failure *pb.Error) { done(&pb.FinishRecoveryResponse{}, failure) }
+			node.Directory.FinishRecovery(rolesCheck, func(failure *pb.Error) {
+				if failure != nil {
+					finish(failure)
+				} else {
+					node.Backups.FinishRestore(rolesCheck, finish)
+				}
 			})
 		})
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
 
@@ -20,19 +21,40 @@ type givenUpCheck struct {
 	givenUp, unrepeated []*pb.Purge
 	// undoneCount is the number of later purges that were undone before the check. Any further one may be a repetition.
 	undoneCount int
+	// sources were current before givenUp was listed.
+	sources givenUpSources
 }
 
-// WatchGivenUpPurges keeps server.givenUpPurges current until ctx ends, unless no recovery has given up a purge.
+// givenUpSources says whether the cluster can have given-up purges, and whether a ledger may still add some.
+type givenUpSources struct{ isRecovered, isRestored, isRestoring, isSuccessionPending bool }
+
+func (server *Server) getGivenUpSources() givenUpSources {
+	backups := server.Node.Backups
+	return givenUpSources{
+		isRecovered: len(server.Node.Directory.GetRecoveries()) > 0, isRestored: backups.GetRestoreTimestamp() != 0,
+		isRestoring: backups.IsRestoring(), isSuccessionPending: backups.IsSuccessionPending(),
+	}
+}
+
+// WatchGivenUpPurges keeps server.givenUpPurges current until ctx ends. It reads the directory only while a purge is, or may become, given up.
 func (server *Server) WatchGivenUpPurges(ctx context.Context) {
 	var previous givenUpCheck
-	for len(server.Node.Directory.GetRecoveries()) > 0 {
+	for {
 		startTime := time.Now()
-		check, err := server.checkGivenUpPurges(ctx, previous)
-		if err == nil {
-			previous = check
-			server.givenUpPurges.Store(&check.unrepeated)
-			if len(check.givenUp) == 0 {
-				return
+		sources, err := backend.ReadOnLoop(ctx, server.Loop, server.getGivenUpSources)
+		if sources != previous.sources || sources.isSuccessionPending {
+			previous = givenUpCheck{}
+		}
+		switch {
+		case err != nil:
+		case sources.isRestoring:
+			server.givenUpPurges.Store(nil)
+		case !sources.isRecovered && !sources.isRestored:
+			server.givenUpPurges.Store(new([]*pb.Purge))
+		case sources != previous.sources || len(previous.givenUp) > 0:
+			if check, err := server.checkGivenUpPurges(ctx, previous); err == nil {
+				previous = check
+				server.givenUpPurges.Store(&check.unrepeated)
 			}
 		}
 		select {
@@ -49,7 +71,12 @@ func (server *Server) checkGivenUpPurges(ctx context.Context, previous givenUpCh
 		return check, err
 	}
 	catalog := server.NewPurgeCatalog()
+	check.sources = previous.sources
 	if previous.givenUp == nil {
+		// GetProgress has updated the node's records. Those of a new successor lack the repository.
+		if check.sources, err = backend.ReadOnLoop(ctx, server.Loop, server.getGivenUpSources); err != nil {
+			return check, err
+		}
 		if err := server.ConfirmReceipts(ctx); err != nil {
 			return check, err
 		}
@@ -85,7 +112,7 @@ func (server *Server) GetGivenUpPurges() (_ []*pb.Purge, isKnown bool) {
 	if purges := server.givenUpPurges.Load(); purges != nil {
 		return *purges, true
 	}
-	return nil, len(server.Node.Directory.GetRecoveries()) == 0
+	return nil, false
 }
 
 // ExcludeGivenUpPurges lowers an erasure watermark below the purges of GetGivenUpPurges, or to zero while those are unknown.

@@ -119,8 +119,15 @@ func (service *purgeService) isReceiptVisible(ctx context.Context, receipt *pb.P
 }
 
 // describeForCaller sets the state of receipt from all of its keys, and then removes those that the caller may not see.
-func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *receipt.Progress) {
+func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.Purge, progress *receipt.Progress, readsLedgerState bool) {
 	progress.DescribeErasure(receipt)
+	if !readsLedgerState && receipt.State == pb.PurgeState_PURGE_STATE_ERASED && !receipt.IsComplete() { // Its wait would end too early.
+		receipt.State = pb.PurgeState_PURGE_STATE_COMMITTED
+		receipt.Delays = append(receipt.Delays, &pb.ErasureDelay{
+			Reason:  pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION,
+			Message: "every node has finished, but the ledger of the backups is not known to have the purge; see 'tidemark status'",
+		})
+	}
 	receipt.Keys = service.listVisibleKeys(ctx, receipt.Keys)
 	progress.RedactOtherHolds(receipt)
 }
@@ -128,6 +135,15 @@ func (service *purgeService) describeForCaller(ctx context.Context, receipt *pb.
 func newReceiptNotFoundError(request *pb.GetPurgeRequest) error {
 	return status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired",
 		request.Id+request.Name)
+}
+
+// confirmNoRestore fails while a restore may have copied only some of the receipts.
+func (server *Server) confirmNoRestore(ctx context.Context) error {
+	backups := server.Node.Backups
+	_, err := backend.CallDirectory(ctx, server.Loop, func(done func(struct{}, *pb.Error)) {
+		backups.SyncRestore(func(failure *pb.Error) { done(struct{}{}, cmp.Or(failure, backups.CheckNoRestore())) })
+	})
+	return err
 }
 
 // findVisibleReceipt returns the receipt that request names, including the keys that the caller may not see.
@@ -138,6 +154,9 @@ func (service *purgeService) findVisibleReceipt(ctx context.Context, request *pb
 	if (request.Id == "") == (request.Name == "") || len(request.Name) > pb.MaxPurgeNameBytes {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id has %d bytes and name has %d, expected either an ID or a name of up to %d bytes",
 			len(request.Id), len(request.Name), pb.MaxPurgeNameBytes)
+	}
+	if err := service.server.confirmNoRestore(ctx); err != nil {
+		return nil, err
 	}
 	found, err := service.catalog.FindPurge(ctx, request)
 	if err != nil {
@@ -162,7 +181,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
-	service.describeForCaller(ctx, found, progress)
+	service.describeForCaller(ctx, found, progress, request.ReadsLedgerState)
 	if found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, nil
 	}
@@ -210,6 +229,9 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 	if failure := service.authorizeSpans(ctx, pb.NewSpan(span)); failure != nil {
 		return nil, failure
 	}
+	if err := service.server.confirmNoRestore(ctx); err != nil {
+		return nil, err
+	}
 	if request.WaitForReceipts && request.PageToken == "" {
 		if err := guard.WaitWithoutPermit(ctx, func() error {
 			_, err := guard.CallOnLoop(ctx, service.server.Loop, func(done func(struct{}, *pb.Error)) {
@@ -233,7 +255,7 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 			listed.Keys = slices.DeleteFunc(listed.Keys, func(key []byte) bool { return !span.ContainsKey(key) })
 			listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).GetRangeDeletes()
 		}
-		service.describeForCaller(ctx, listed, progress)
+		service.describeForCaller(ctx, listed, progress, request.ReadsLedgerState)
 	}
 	return response, nil
 }

@@ -38,8 +38,20 @@ func findRow(rows []*pb.Row, key []byte) *pb.Row {
 type Evaluation struct {
 	// Counters has the new value of each added key, in key order.
 	Counters []*pb.Row
-	// Failure is nil if the write may commit.
+	// Failure is nil if the preconditions and adds let the write commit.
 	Failure *ReadFailure
+	// HasNewerRow is set if the write must abort, because it would delete a row above its key cutoff.
+	HasNewerRow bool
+}
+
+// ListEvaluatedKeys returns the distinct keys whose rows EvaluateReads needs, in key order.
+func ListEvaluatedKeys(request *pb.WriteRequest) [][]byte {
+	keys := request.ListReadKeys()
+	if request.Plan.GetKeyCutoff() != 0 {
+		keys = append(keys, request.ListDeletedKeys()...)
+		slices.SortFunc(keys, bytes.Compare)
+	}
+	return slices.CompactFunc(keys, bytes.Equal)
 }
 
 // EvaluateReads evaluates the preconditions and adds of request that lie in span. rows are the sorted rows of their keys at commit.
@@ -50,6 +62,9 @@ func EvaluateReads(request *pb.WriteRequest, span keyspan.Span, rows []*pb.Row, 
 		}
 	}
 	for index, mutation := range request.Mutations {
+		if cutoff := request.Plan.GetKeyCutoff(); cutoff != 0 && mutation.Delete && findRow(rows, mutation.Key).GetTimestamp() > cutoff {
+			return Evaluation{HasNewerRow: true}
+		}
 		if !mutation.IsAdd() || !span.ContainsKey(mutation.Key) {
 			continue
 		}

@@ -14,6 +14,9 @@ const maxUsageEstimateCount = 16
 // ServeUsage estimates span once target, as its leader, has applied every acknowledged write.
 func (inspector *Inspector) ServeUsage(target *replica.Replica, span keyspan.Span, respond replica.Responder) {
 	target.WaitUntilReadable(&span, 0, func(failure *pb.Error) {
+		if state := target.GetState(); failure == nil && state.IsRestoring() {
+			failure = state.NewRestoringError()
+		}
 		if failure == nil && inspector.usageEstimateCount == maxUsageEstimateCount {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d usage estimates in progress",
 				inspector.NodeID, maxUsageEstimateCount)

@@ -381,11 +381,13 @@ class Client:
 
     def get_purge(self, purge_id: str) -> purges_pb2.Purge:
         """Return the receipt of WriteResult.purge_id, or raise NotFoundError."""
-        return self._read_message("Purges/GetPurge", purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id)), purges_pb2.Purge)
+        request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id), reads_ledger_state=True)
+        return self._read_message("Purges/GetPurge", request, purges_pb2.Purge)
 
     def get_named_purge(self, name: str) -> purges_pb2.Purge:
         """Return the receipt of the purge with this name, or raise NotFoundError."""
-        return self._read_message("Purges/GetPurge", purges_pb2.GetPurgeRequest(name=check_text("name", name)), purges_pb2.Purge)
+        request = purges_pb2.GetPurgeRequest(name=check_text("name", name), reads_ledger_state=True)
+        return self._read_message("Purges/GetPurge", request, purges_pb2.Purge)
 
     def list_purges(self, span: Span | None = None, *, committed_after: int | datetime | None = None) -> Iterator[purges_pb2.Purge]:
         """Iterate over the receipts of the purges that overlap span, newest first. Without span it needs the monitor role.
@@ -396,6 +398,7 @@ class Client:
             span=None if span is None else encode_span(span),
             committed_after=_encode_optional_timestamp("committed_after", committed_after),
             wait_for_receipts=True,
+            reads_ledger_state=True,
         )
         binding = self._connection.binding
         while True:
@@ -414,7 +417,7 @@ class Client:
 
     def _create_erasure_poll(self, purge_id: str, timeout: float) -> Callable[[], purges_pb2.Purge | float]:
         """The result returns the receipt if the purge is erased, or else the seconds until the next poll."""
-        request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id))
+        request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id), reads_ledger_state=True)
         deadline = time.monotonic() + check_seconds("timeout", timeout, math.inf)
         binding = self._connection.binding
 

@@ -111,14 +111,16 @@ class Computation(_message.Message):
     def __init__(self, key_timestamp_offset: _Optional[int] = ..., value_timestamp_offset: _Optional[int] = ..., add: _Optional[int] = ...) -> None: ...
 
 class CommitPlan(_message.Message):
-    __slots__ = ("min_timestamp", "is_exact", "is_verified")
+    __slots__ = ("min_timestamp", "is_exact", "is_verified", "key_cutoff")
     MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_EXACT_FIELD_NUMBER: _ClassVar[int]
     IS_VERIFIED_FIELD_NUMBER: _ClassVar[int]
+    KEY_CUTOFF_FIELD_NUMBER: _ClassVar[int]
     min_timestamp: int
     is_exact: bool
     is_verified: bool
-    def __init__(self, min_timestamp: _Optional[int] = ..., is_exact: bool = ..., is_verified: bool = ...) -> None: ...
+    key_cutoff: int
+    def __init__(self, min_timestamp: _Optional[int] = ..., is_exact: bool = ..., is_verified: bool = ..., key_cutoff: _Optional[int] = ...) -> None: ...
 
 class Precondition(_message.Message):
     __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged", "source_timestamp")

@@ -246,6 +246,7 @@ export interface CommitPlan {
   minTimestamp: bigint;
   isExact: boolean;
   isVerified: boolean;
+  keyCutoff: bigint;
 }
 
 export interface Precondition {
@@ -959,7 +960,7 @@ export const Computation: MessageFns<Computation> = {
 };
 
 function createBaseCommitPlan(): CommitPlan {
-  return { minTimestamp: 0n, isExact: false, isVerified: false };
+  return { minTimestamp: 0n, isExact: false, isVerified: false, keyCutoff: 0n };
 }
 
 export const CommitPlan: MessageFns<CommitPlan> = {
@@ -975,6 +976,12 @@ export const CommitPlan: MessageFns<CommitPlan> = {
     }
     if (message.isVerified !== false) {
       writer.uint32(24).bool(message.isVerified);
+    }
+    if (message.keyCutoff !== 0n) {
+      if (BigInt.asUintN(64, message.keyCutoff) !== message.keyCutoff) {
+        throw new globalThis.Error("value provided for field message.keyCutoff of type fixed64 too large");
+      }
+      writer.uint32(81).fixed64(message.keyCutoff);
     }
     return writer;
   },
@@ -1016,6 +1023,14 @@ export const CommitPlan: MessageFns<CommitPlan> = {
             message.isVerified = reader.bool();
             continue;
           }
+          case 10: {
+            if (tag !== 81) {
+              break;
+            }
+
+            message.keyCutoff = reader.fixed64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1038,6 +1053,7 @@ export const CommitPlan: MessageFns<CommitPlan> = {
       : 0n;
     message.isExact = object.isExact ?? false;
     message.isVerified = object.isVerified ?? false;
+    message.keyCutoff = (object.keyCutoff !== undefined && object.keyCutoff !== null) ? BigInt(object.keyCutoff) : 0n;
     return message;
   },
 };

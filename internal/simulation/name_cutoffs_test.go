@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/node"
+)
+
+// makeKeyPurge returns a named batch of point deletes with a new request ID.
+func (scenario *scenario) makeKeyPurge(name string, keyIndexes ...int) *pb.WriteRequest {
+	write := scenario.makePurge(name)
+	for _, index := range keyIndexes {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: makeKey(index), Delete: true})
+	}
+	return write
+}
+
+func TestRerunOfInterruptedPointDeletesRemovesNoNewerRow(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t := scenario.t
+		for name, rangeDeletes := range map[string][]*pb.Span{"by key": nil, "with a span": {makeKeySpan(3, 4)}} {
+			makeRun := func(suffix string) *pb.WriteRequest {
+				write := scenario.makeKeyPurge(name+suffix, 1, 8)
+				if write.RangeDeletes = rangeDeletes; rangeDeletes != nil {
+					write.Cutoff = scenario.servePut(gateway, 3)
+				}
+				return write
+			}
+			scenario.servePut(gateway, 1)
+			scenario.servePut(gateway, 8)
+			scenario.servePurge(gateway, makeClaimOnly(makeRun("")))
+			scenario.servePut(gateway, 2)
+			scenario.servePurge(gateway, makeRun(""))
+			require.False(t, scenario.hasRow(gateway, 1) || scenario.hasRow(gateway, 8))
+
+			// The second run is interrupted too, and its write arrives after the newer row.
+			scenario.servePut(gateway, 1)
+			scenario.servePurge(gateway, makeClaimOnly(makeRun(", newer")))
+			second := makeRun(", newer")
+			second.Purge.RunId = 2
+			require.Nil(t, scenario.serveOnGateway(gateway, &pb.Request{Write: makeClaimOnly(second)}).Error)
+			scenario.servePut(gateway, 8)
+			second.Purge.KeepsClaim = true
+			require.ErrorContains(t, scenario.serveOnGateway(gateway, &pb.Request{Write: second}).Error, "would remove the newer row")
+			require.ErrorContains(t, scenario.serveWrite(gateway, makeRun(", newer")).Error, "would remove the newer row")
+			_, failure := scenario.previewPurge(gateway, makeRun(", newer"))
+			require.ErrorContains(t, failure, "would remove the newer row")
+			require.True(t, scenario.hasRow(gateway, 1) && scenario.hasRow(gateway, 8))
+		}
+	})
+}
+
+func TestRerunOfInterruptedPointDeletesKeepsARowThatPrecedesOnlyItsCommit(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t := scenario.t
+		for _, keyIndexes := range [][]int{{1}, {1, 8}, {8, 1}} {
+			name := fmt.Sprint(keyIndexes)
+			scenario.servePurge(gateway, makeClaimOnly(scenario.makeKeyPurge(name, keyIndexes...)))
+			isSent := false
+			scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+				isNamed := request.Request.GetWrite().GetPurge().GetName() != ""
+				isSent = isSent || isNamed
+				return isNamed
+			})
+			var response *pb.Response
+			rerun := scenario.makeKeyPurge(name, keyIndexes...)
+			rerun.Id = nil // The node repeats an aborted write.
+			gateway.process.Post(func() { scenario.serveWithSteps(gateway.node, rerun, func(result *pb.Response) { response = result }) })
+			require.True(t, scenario.runUntil(func() bool { return isSent }, time.Second))
+			scenario.servePut(gateway, keyIndexes[0])
+			scenario.world.SetFilter(nil)
+			require.True(t, scenario.runUntil(func() bool { return response != nil }, time.Minute))
+			require.True(t, scenario.hasRow(gateway, keyIndexes[0]))
+			require.NotNil(t, response.Error)
+			require.ErrorContains(t, scenario.serveWrite(gateway, rerun).Error, "would remove the newer row")
+		}
+	})
+}
+
+func TestRerunThatSpecifiesAnotherCutoffDifferentlyIsRefused(t *testing.T) {
+	t.Parallel()
+	scenario := startTwoShardScenario(t, 1)
+	gateway, arguments := scenario.machines[4], []string{"", pb.DefaultCutoffArgument, "--written-before 1ns"}
+	for _, firstArgument := range arguments {
+		for _, secondArgument := range arguments {
+			makeRun := func(argument string, cutoff uint64) *pb.WriteRequest {
+				write := scenario.makePurge(firstArgument+"/"+secondArgument, 1)
+				write.Cutoff, write.Purge.CutoffArgument = cutoff, argument
+				return write
+			}
+			first := scenario.servePurge(gateway, makeRun(firstArgument, scenario.servePut(gateway, 1)))
+			require.True(t, scenario.servePurge(gateway, makeRun(secondArgument, first.Cutoff)).AlreadyRun)
+			response := scenario.serveWrite(gateway, makeRun(secondArgument, scenario.servePut(gateway, 1)))
+			if firstArgument == secondArgument {
+				require.True(t, response.Write.GetAlreadyRun())
+			} else {
+				require.ErrorContains(t, response.Error, "with the cutoff", "%q, then %q", firstArgument, secondArgument)
+			}
+		}
+	}
+}
+
+func TestRerunIsNotComparedWithALoadedRow(t *testing.T) {
+	cluster := startSource(t)
+	first := cluster.commitWrite(cluster.makeBatch("job", 1))
+	cluster.commitWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(2), Delete: true}}})
+	edited := &pb.Row{Key: makeKey(2), Value: []byte("edited"), Timestamp: first.CommitTimestamp}
+	load := &pb.LoadRequest{AsOf: cluster.putRow(), Rows: []*pb.Row{edited}}
+	requireCall(cluster.scenario, func(gateway *node.Node, done func(*pb.LoadResponse, *pb.Error)) {
+		gateway.Coordinator.LoadRows(load, "", done)
+	})
+	require.True(t, cluster.hasRow(cluster.machines[0], 2))
+	for range 2 * cluster.erasureDeadline / time.Second { // The first version leaves the history, and a compaction rewrites the loaded one.
+		require.Equal(t, first.Id, cluster.commitWrite(cluster.makeBatch("job", 1)).Id)
+		cluster.runFor(time.Second)
+	}
+	cluster.powerOffAll()
+	cluster.requireProgress(cluster.findProblem)
+	require.Equal(t, first.Id, cluster.commitWrite(cluster.makeBatch("job", 1)).Id)
+}
+
+func TestReceiptIsKeptForTheRetentionAfterARestoredDiskIsErased(t *testing.T) {
+	const retention = 30 * time.Second
+	runScenario(t, shortenHistory, func(scenario *scenario) {
+		t, gateway, restored := scenario.t, scenario.machines[0], scenario.machines[4]
+		scenario.setReceiptRetention(gateway, uint64(retention.Seconds()))
+		require.Nil(t, scenario.tryWrite(scenario.makePut(1)))
+		scenario.runFor(time.Second)
+		backup, receipt := restored.disk.Clone(), scenario.purgeKeys(1, 2)
+		hasReceipt := func() bool {
+			names, _ := scenario.listReceiptNames(gateway, &pb.ListPurgesRequest{})
+			return len(names) > 0
+		}
+		scenario.requireErasure(receipt)
+		scenario.runFor(5 * time.Second)
+		scenario.runBrieflyOnCopy(restored, backup)
+		scenario.runFor(2 * retention)
+		scenario.requireRestoredDisk(receipt, restored)
+		require.True(t, hasReceipt())
+
+		restored.scheduleStart(0)
+		scenario.requireErasure(receipt)
+		scenario.runFor(retention - 5*time.Second)
+		require.True(t, hasReceipt())
+		scenario.runFor(retention)
+		require.False(t, hasReceipt())
+	})
+}
