@@ -1,15 +1,19 @@
 package simulation
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func (scenario *scenario) markPurgeUndone(purge *pb.Purge) []string {
@@ -132,4 +136,34 @@ func TestRestoreUndoesEachRunOfAName(t *testing.T) {
 	require.Nil(t, target.tryRestore(&pb.RestoreClusterRequest{Source: &pb.RestoreSource{Timestamp: base, UndonePurges: []string{"mistake"}}}))
 	require.Len(t, target.waitForRestore().Source.UndonePurges, 2)
 	require.Equal(t, origin, target.readRow(0))
+}
+
+func TestDelayedMarkFailsOnceItsReceiptHasReplacedOthers(t *testing.T) {
+	t.Parallel()
+	configure := func(parameters *parameters) {
+		parameters.historyDuration, parameters.erasureDeadline = time.Second, 6*time.Second
+	}
+	runScript(t, 1, configure, func(scenario *scenario) {
+		scenario.setRetention(1, 2, time.Second)
+		for count := range 2 {
+			scenario.putKey(1, 1)
+			require.True(t, scenario.runUntil(func() bool { return len(scenario.history.retention.purges) > count }, time.Minute))
+		}
+		first, second := scenario.history.retention.purges[0], scenario.history.retention.purges[1].ToPurge()
+		removeInterceptor := scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			return 0, decodeShardRequest(channel, payload) != nil && bytes.Contains(payload, []byte("purge-undone/"+second.Id))
+		})
+		gateway := scenario.machines[slices.IndexFunc(scenario.machines, func(other *machine) bool { return !other.node.Directory.IsLeader() })]
+		require.NotNil(t, scenario.findReceipt(first.GetPurgeID()))
+		failure := scenario.waitForCall(func(done func(*pb.Error)) {
+			gateway.process.Post(func() {
+				gateway.node.Purges.Receipts.MarkUndone(second, "", nil, func(_ []string, failure *pb.Error) { done(failure) })
+			})
+			for scenario.findReceipt(first.GetPurgeID()) != nil {
+				scenario.runFor(100 * time.Millisecond)
+			}
+			removeInterceptor()
+		})
+		require.ErrorContains(t, failure, "stands for the earlier erased purges")
+	})
 }

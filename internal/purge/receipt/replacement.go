@@ -17,7 +17,7 @@ const (
 	// latestPrefix is followed by POLICY_ID/SPAN_HASH. The value is the latest erased shardpb.Receipt of that policy and span.
 	latestPrefix = rowPrefix + "policy-latest/"
 	// replacementPageLength keeps the rows of one page, with the longest keys, within the limits of a read and a write.
-	replacementPageLength = 256
+	replacementPageLength = pb.MaxPreconditionCount
 )
 
 // replacement is one pass that leaves each policy one erased receipt for each span. That receipt has the highest cutoff
@@ -83,7 +83,7 @@ func (pass *replacement) replaceQueued(queued []*pb.Row, done func(*pb.Error)) {
 				done(failure)
 				return
 			}
-			write.Mutations = append(write.Mutations, planReplacements(append(previous, receipts...))...)
+			addReplacements(write, append(previous, receipts...))
 			pass.service.writeRows(write, done)
 		})
 	})
@@ -128,8 +128,9 @@ func makeLatestKey(receipt *shardpb.Receipt) string {
 	return fmt.Sprintf("%s%s/%x", latestPrefix, receipt.PolicyId, hash[:16])
 }
 
-// planReplacements returns the mutations that remove the receipts which another of them covers, and record the latest ones.
-func planReplacements(receipts []*shardpb.Receipt) (mutations []*pb.Mutation) {
+// addReplacements makes write remove the receipts which another of them covers, and record the latest ones.
+// It fails if one of those has been marked undone since it was read, because a load that exempts it would know none of them.
+func addReplacements(write *pb.WriteRequest, receipts []*shardpb.Receipt) {
 	latestByKey := map[string]*shardpb.Receipt{}
 	for _, receipt := range receipts {
 		if key := makeLatestKey(receipt); receipt.CommitTimestamp > latestByKey[key].GetCommitTimestamp() {
@@ -142,14 +143,14 @@ func planReplacements(receipts []*shardpb.Receipt) (mutations []*pb.Mutation) {
 		switch latest := latestByKey[key]; {
 		case isPlanned[purgeID]:
 		case latest.GetPurgeID() == purgeID:
-			mutations = append(mutations, &pb.Mutation{Key: []byte(key), Value: shardpb.MustMarshal(receipt)})
+			write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte(key), Value: shardpb.MustMarshal(receipt)})
+			write.Preconditions = append(write.Preconditions, &pb.Precondition{Key: []byte(undonePrefix + purgeID), IfAbsent: true})
 		case receipt.Cutoff <= latest.Cutoff:
 			partID := purgeID + "/0000"
 			for _, removed := range [][]byte{MakePartKey(partID), makeSpanRow(partID, receipt).Key, []byte(earlyPrefix + partID)} {
-				mutations = append(mutations, &pb.Mutation{Key: removed, Delete: true})
+				write.Mutations = append(write.Mutations, &pb.Mutation{Key: removed, Delete: true})
 			}
 		}
 		isPlanned[purgeID] = true
 	}
-	return mutations
 }

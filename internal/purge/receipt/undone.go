@@ -36,23 +36,32 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 
 // CheckUndo is MarkUndone without the mark.
 func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, failure *pb.Error)) {
+	service.checkUndo(purge, policyID, func(undoneIDs []string, _ *pb.Precondition, failure *pb.Error) { done(undoneIDs, failure) })
+}
+
+// checkUndo also returns the precondition under which purge still replaces no other receipt, or nil if that does not matter.
+func (service *Service) checkUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, unreplaced *pb.Precondition, _ *pb.Error)) {
+	listIDs := func(unreplaced *pb.Precondition) {
+		service.listUndoneIDs(purge, func(undoneIDs []string, failure *pb.Error) { done(undoneIDs, unreplaced, failure) })
+	}
 	if policyID != "" && policyID != purge.PolicyId {
-		done(nil, pb.NewInvalidError("policy_id is %.64q, but purge %s has %q", policyID, purge.Id, purge.PolicyId))
+		done(nil, nil, pb.NewInvalidError("policy_id is %.64q, but purge %s has %q", policyID, purge.Id, purge.PolicyId))
 		return
 	} else if policyID == purge.PolicyId {
-		service.listUndoneIDs(purge, done)
+		listIDs(nil)
 		return
 	}
-	service.getRow(makeLatestKey(&shardpb.Receipt{PolicyId: purge.PolicyId, Spans: purge.Spans}), func(row *pb.Row, failure *pb.Error) {
+	latestKey := makeLatestKey(&shardpb.Receipt{PolicyId: purge.PolicyId, Spans: purge.Spans})
+	service.getRow(latestKey, func(row *pb.Row, failure *pb.Error) {
 		var latest shardpb.Receipt
 		switch failure = cmp.Or(failure, convertDecodeError(latest.UnmarshalVT(row.GetValue()))); {
 		case failure != nil:
-			done(nil, failure)
+			done(nil, nil, failure)
 		case row != nil && latest.GetPurgeID() == purge.Id:
-			done(nil, pb.NewInvalidError("the receipt of purge %s stands for the earlier erased purges of %s, whose rows would return too; "+
+			done(nil, nil, pb.NewInvalidError("the receipt of purge %s stands for the earlier erased purges of %s, whose rows would return too; "+
 				"undo the policy by its ID instead", purge.Id, purge.PolicyId))
 		default:
-			service.listUndoneIDs(purge, done)
+			listIDs(&pb.Precondition{Key: []byte(latestKey), IfTimestamp: row.GetTimestamp(), IfAbsent: row == nil})
 		}
 	})
 }
@@ -60,22 +69,39 @@ func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(un
 // MarkUndone gives purge, a published receipt, the state PURGE_STATE_UNDONE. policyID is that of MarkPurgeUndoneRequest, and fence
 // that of WriteUndoneMarks. It calls done with its own ID, and those of the undone purges that overlap it and did not commit before it.
 func (service *Service) MarkUndone(purge *pb.Purge, policyID string, fence *pb.Precondition, done func(undoneIDs []string, failure *pb.Error)) {
-	service.CheckUndo(purge, policyID, func(undoneIDs []string, failure *pb.Error) {
+	service.checkUndo(purge, policyID, func(undoneIDs []string, unreplaced *pb.Precondition, failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 			return
 		}
-		service.WriteUndoneMarks([]string{purge.Id}, fence, func(failure *pb.Error) { done(undoneIDs, failure) })
+		write := newMarkWrite([]string{purge.Id}, fence)
+		if unreplaced != nil {
+			write.Precondition, write.Preconditions = nil, []*pb.Precondition{unreplaced}
+			if fence != nil {
+				write.Preconditions = append(write.Preconditions, fence)
+			}
+		}
+		service.writeRows(write, func(failure *pb.Error) {
+			if unreplaced != nil && failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && failure.PreconditionIndex == 0 {
+				service.MarkUndone(purge, policyID, fence, done)
+			} else {
+				done(undoneIDs, failure)
+			}
+		})
 	})
 }
 
 // WriteUndoneMarks marks all of purgeIDs, which are distinct, or none. fence, unless it is nil, is the precondition.
 func (service *Service) WriteUndoneMarks(purgeIDs []string, fence *pb.Precondition, done func(*pb.Error)) {
+	service.writeRows(newMarkWrite(purgeIDs, fence), done)
+}
+
+func newMarkWrite(purgeIDs []string, fence *pb.Precondition) *pb.WriteRequest {
 	write := &pb.WriteRequest{Precondition: fence}
 	for _, purgeID := range purgeIDs {
 		write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte(undonePrefix + purgeID)})
 	}
-	service.writeRows(write, done)
+	return write
 }
 
 // FindReceipts is FindUndoneReceipts for purges in any state.
