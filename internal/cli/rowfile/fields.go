@@ -75,9 +75,6 @@ func EncodeTuple(array jsontext.Value) (key []byte, err error) {
 	return key, nil
 }
 
-// minRowTimestamp is in March 1973. A lower value is a time in microseconds or a larger unit, or an unset time.
-const minRowTimestamp = 1e17
-
 // parseTimestamp returns the field timestamp, or zero if it is absent, null or 0.
 func parseTimestamp(field jsontext.Value) (hlc.Timestamp, error) {
 	if len(field) == 0 || field.Kind() == 'n' {
@@ -91,8 +88,8 @@ func parseTimestamp(field jsontext.Value) (hlc.Timestamp, error) {
 	switch {
 	case err != nil:
 		return parseTime(string(text))
-	case nanoseconds != 0 && nanoseconds < minRowTimestamp:
-		return 0, fmt.Errorf("timestamp %d is before March 1973; the unit is Unix nanoseconds, and the field is optional", nanoseconds)
+	case nanoseconds != 0 && hlc.Timestamp(nanoseconds) < hlc.MinOrigin:
+		return 0, fmt.Errorf("timestamp %d is before 1971; the unit is Unix nanoseconds, and the field is optional", nanoseconds)
 	}
 	return hlc.Timestamp(nanoseconds), nil
 }
@@ -107,8 +104,8 @@ func parseTime(text string) (hlc.Timestamp, error) {
 			continue
 		}
 		timestamp := hlc.FromTime(parsed)
-		if timestamp < minRowTimestamp || !timestamp.ToTime().Equal(parsed) {
-			return 0, fmt.Errorf("timestamp is %s, expected a time from March 1973 to 2261; the field is optional", text)
+		if timestamp < hlc.MinOrigin || !timestamp.ToTime().Equal(parsed) {
+			return 0, fmt.Errorf("timestamp is %s, expected a time from 1971 to 2261; the field is optional", text)
 		}
 		return timestamp, nil
 	}
