@@ -139,6 +139,8 @@ func (directory *Directory) waitForDrain(deadline time.Duration, done func(*pb.E
 	switch {
 	case len(remaining) == 0 && !directory.balancer.IsEvacuating():
 		done(nil)
+	case options.Loop.GetMonotonicTime() >= deadline && len(remaining) == 0:
+		done(newUnavailableError("node %d has not finished handing over its leaderships after %v", options.NodeID, drainTimeout))
 	case options.Loop.GetMonotonicTime() >= deadline:
 		done(newUnavailableError("node %d still leads %d shards after %v, such as shard %d", options.NodeID, len(remaining), drainTimeout, remaining[0].Descriptor.Id))
 	default:
