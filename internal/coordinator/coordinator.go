@@ -112,7 +112,7 @@ func New(options Options) *Coordinator {
 	coordinator.readWindows = readWindows{limitBytes: max(int(8*options.Store.GetBudgets().ReadResultBytes), pb.MaxMultiGetBytes),
 		byShard: map[identity.ShardID]*readWindow{}}
 	coordinator.router = routing.NewRouter(routing.RouterOptions{
-		Loop: options.Loop, Random: options.Random, IsUp: options.Liveness.IsLive, SendProbe: coordinator.sendProbe,
+		NodeID: options.NodeID, Loop: options.Loop, Random: options.Random, IsUp: options.Liveness.IsLive, SendProbe: coordinator.sendProbe,
 	})
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	floorMethod.Handle(options.Endpoint, coordinator.handleFloorRequest)

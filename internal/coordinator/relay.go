@@ -13,7 +13,7 @@ import (
 
 // A leader that reaches its followers stays the leader, even if this node cannot reach it. Calls to
 // it then go through one of those followers, the relay, which makes one attempt and no further hop.
-// If this node reaches no voter of the shard, the relay is any of its peers.
+// If this node reaches no other voter of the shard, the relay is any of its peers.
 
 // GetRouter returns the router that all of the node's calls to shard leaders share.
 func (coordinator *Coordinator) GetRouter() *routing.Router { return coordinator.router }
@@ -40,15 +40,24 @@ func (call *shardCall) selectNode(route *pb.Route) (node, relayedLeader identity
 	if call.replicaNode != 0 {
 		return call.replicaNode, 0
 	}
-	if route.GetLeaderNodeId() != 0 && coordinator.router.IsCutOffFrom(route) {
-		peers := slices.DeleteFunc(coordinator.options.Liveness.ListPeers(), func(peer identity.NodeID) bool {
-			return route.Shard.FindReplica(peer) != nil || !coordinator.router.IsReachable(peer)
-		})
-		if len(peers) > 0 {
-			return peers[coordinator.options.Random.IntN(len(peers))], identity.NodeID(route.LeaderNodeId)
-		}
+	if relay := coordinator.SelectOutsideRelay(route); relay != 0 {
+		return relay, identity.NodeID(route.LeaderNodeId)
 	}
 	return node, relayedLeader
+}
+
+// SelectOutsideRelay returns a random peer without a replica of route if this node is cut off from its voters, and otherwise zero.
+func (coordinator *Coordinator) SelectOutsideRelay(route *pb.Route) identity.NodeID {
+	if route.GetLeaderNodeId() == 0 || !coordinator.router.IsCutOffFrom(route) {
+		return 0
+	}
+	peers := slices.DeleteFunc(coordinator.options.Liveness.ListPeers(), func(peer identity.NodeID) bool {
+		return route.Shard.FindReplica(peer) != nil || !coordinator.router.IsReachable(peer)
+	})
+	if len(peers) == 0 {
+		return 0
+	}
+	return peers[coordinator.options.Random.IntN(len(peers))]
 }
 
 // selectVoterPath returns where a message for voter goes: to voter, or to a random relay if voter is not reachable.

@@ -120,3 +120,16 @@ func TestAttemptLeavesItsForwarderWhenTheBypassEnds(t *testing.T) {
 	cluster.world.RunFor(time.Second)
 	require.True(t, isWithdrawn)
 }
+
+func TestVoterThatIsDownCountsAsCutOffWithoutARequest(t *testing.T) {
+	route := newRoute(1, 1, "", "", 1, 1)
+	downNode := route.Shard.Replicas[1].GetNode()
+	router := NewRouter(RouterOptions{NodeID: 99, IsUp: func(node identity.NodeID) bool { return node != downNode }})
+	for _, replica := range route.Shard.Replicas {
+		if replica.GetNode() != downNode {
+			require.False(t, router.IsCutOffFrom(route))
+			router.EndRequest(replica.GetNode(), false)
+		}
+	}
+	require.True(t, router.IsCutOffFrom(route))
+}

@@ -22,6 +22,8 @@ type Scheduler interface {
 
 // RouterOptions configures a Router.
 type RouterOptions struct {
+	// NodeID is zero for a client.
+	NodeID identity.NodeID
 	Loop   Scheduler
 	Random *rand.Rand
 	// IsUp reports whether an attempt on node would be sent.
@@ -91,11 +93,14 @@ func (router *Router) MayBeReachable(node identity.NodeID) bool {
 	return router.IsReachable(node) || router.options.IsUp(node) && router.isBypassOld(node, router.options.Loop.GetMonotonicTime())
 }
 
-// IsCutOffFrom reports whether the last request to each voter of route has had no response.
+// IsCutOffFrom reports whether another node leads route, and each of its other voters is down or has left its last request unanswered.
 func (router *Router) IsCutOffFrom(route *pb.Route) bool {
-	return route != nil && len(router.hasFailed) > 0 && !slices.ContainsFunc(route.Shard.Replicas, func(replica *pb.ReplicaDescriptor) bool {
-		return replica.IsVoter() && !router.hasFailed[replica.GetNode()]
-	})
+	own := router.options.NodeID
+	return route != nil && (own == 0 || identity.NodeID(route.LeaderNodeId) != own) &&
+		!slices.ContainsFunc(route.Shard.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+			node := replica.GetNode()
+			return replica.IsVoter() && node != own && !router.hasFailed[node] && router.options.IsUp(node)
+		})
 }
 
 // GetRequestCount returns the number of unanswered requests to node.
@@ -130,7 +135,7 @@ func (router *Router) Watch(attempt *Attempt) {
 	attempt.startTime = router.options.Loop.GetMonotonicTime()
 	leader := identity.NodeID(attempt.Route.GetLeaderNodeId())
 	attempt.isBypass = leader != attempt.Node && !router.IsReachable(leader)
-	if attempt.isBypass || router.IsCutOffFrom(attempt.Route) {
+	if attempt.isBypass || len(router.hasFailed) > 0 && router.IsCutOffFrom(attempt.Route) { // A probe's answer clears a failure.
 		router.reportStall(leader, attempt.FindSegment(), attempt.startTime)
 	}
 	if router.attempts = append(router.attempts, attempt); len(router.attempts) == 1 {

@@ -1,6 +1,6 @@
 # A voter that reaches no other voter of a shard uses no relay
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the siblings of earlier bugs.
 
@@ -10,6 +10,8 @@ of the test, while `status` reported the cluster as available.
 **Cause:** `Router.IsCutOffFrom` needs a failed request to every voter. The node is a voter itself and never fails, so the coordinator picks no relay
 outside the shard.
 
-**Fix:** None was tried. The check should leave the node out, and the relay is also needed while the node's own replica knows no leader.
+**Fix:** The check leaves the node itself out.
 
-**Test:** The expected failure `TestVoterThatIsCutOffFromTheOtherVotersUsesARelay` in `internal/simulation`.
+**Test:** `TestVoterThatIsCutOffFromTheOtherVotersUsesARelay` in `internal/simulation`.
+
+**Cost:** None.

@@ -1,6 +1,6 @@
 # The size check of a purge uses no relay
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the siblings of earlier bugs.
 
@@ -9,6 +9,9 @@ failed with "measure the purge" for the 61 s of the test.
 
 **Cause:** `measurePart` calls the shard's voters directly. Only the coordinator's calls can go through a peer outside the shard.
 
-**Fix:** None was tried. The measurement could be a shard call of the coordinator. A shorter retention policy has the same check.
+**Fix:** The measurement goes through the same kind of relay as the coordinator's calls. A relay of an earlier release ignores the new field, and
+refuses for lack of the shard.
 
-**Test:** The expected failure `TestSizeCheckOfAPurgeUsesARelay` in `internal/simulation`.
+**Test:** `TestSizeCheckOfAPurgeUsesARelay` in `internal/simulation`.
+
+**Cost:** One field in a peer message.

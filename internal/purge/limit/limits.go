@@ -198,11 +198,12 @@ func (checker *Checker) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 
 // measurePart asks each of candidates in turn, until one answers.
 func (checker *Checker) measurePart(request *purgepb.MeasureRequest, candidates []identity.NodeID, done func(*purgepb.MeasureResponse)) {
-	timeout := sizeTimeout
-	if request.LimitBytes > 0 {
-		timeout = estimateTimeout
+	recipient, sent := candidates[0], request
+	if relay := checker.options.Coordinator.SelectOutsideRelay(checker.options.Routes.Find(request.Spans[0].GetKeySpan().Start)); relay != 0 {
+		recipient, sent = relay, proto.CloneOf(request)
+		sent.RelayedNodeId = uint32(candidates[0])
 	}
-	measureMethod.Call(checker.options.Endpoint, candidates[0], request, timeout, func(response *purgepb.MeasureResponse, err error) {
+	checker.sendMeasure(recipient, sent, func(response *purgepb.MeasureResponse, err error) {
 		if err == nil && response.Error != nil && response.Error.Code != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 			err = response.Error
 			checker.options.Routes.UpdateAll(response.Error.Routes)
@@ -217,6 +218,25 @@ func (checker *Checker) measurePart(request *purgepb.MeasureRequest, candidates 
 		default:
 			done(&purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge on shard %d: %v", request.ShardId, err)})
 		}
+	})
+}
+
+func (checker *Checker) sendMeasure(recipient identity.NodeID, request *purgepb.MeasureRequest, done func(*purgepb.MeasureResponse, error)) {
+	timeout := sizeTimeout
+	if request.LimitBytes > 0 {
+		timeout = estimateTimeout
+	}
+	measureMethod.Call(checker.options.Endpoint, recipient, request, timeout, done)
+}
+
+func (checker *Checker) relayMeasure(request *purgepb.MeasureRequest, respond func(*purgepb.MeasureResponse)) {
+	voter := identity.NodeID(request.RelayedNodeId)
+	request.RelayedNodeId = 0
+	checker.sendMeasure(voter, request, func(response *purgepb.MeasureResponse, err error) {
+		if err != nil {
+			response = &purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+		}
+		respond(response)
 	})
 }
 
@@ -235,6 +255,10 @@ func (checker *Checker) measureWithoutLeader(request *purgepb.MeasureRequest, ca
 }
 
 func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.MeasureRequest, respond func(*purgepb.MeasureResponse)) {
+	if request.RelayedNodeId != 0 {
+		checker.relayMeasure(request, respond)
+		return
+	}
 	options, cutoff := &checker.options, hlc.Timestamp(request.Cutoff)
 	shardID, hull := identity.ShardID(request.ShardId), shardpb.GetHull(request.Spans)
 	var unappliedBytes uint64

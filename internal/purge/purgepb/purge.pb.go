@@ -144,8 +144,10 @@ type MeasureRequest struct {
 	LimitBytes uint64 `protobuf:"varint,4,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	// A timestamp at or above the shard's acknowledged loads, which the replica reaches first. Without it, only the leader answers.
 	LatestTimestamp uint64 `protobuf:"fixed64,5,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the recipient passes the request on to that node.
+	RelayedNodeId uint32 `protobuf:"varint,6,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeasureRequest) Reset() {
@@ -209,6 +211,13 @@ func (x *MeasureRequest) GetLimitBytes() uint64 {
 func (x *MeasureRequest) GetLatestTimestamp() uint64 {
 	if x != nil {
 		return x.LatestTimestamp
+	}
+	return 0
+}
+
+func (x *MeasureRequest) GetRelayedNodeId() uint32 {
+	if x != nil {
+		return x.RelayedNodeId
 	}
 	return 0
 }
@@ -297,14 +306,15 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\arun_ids\x18\a \x03(\x06R\x06runIds\x12\"\n" +
 	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunId\x12\x1d\n" +
 	"\n" +
-	"key_cutoff\x18\t \x01(\x06R\tkeyCutoffJ\x04\b\x05\x10\x06\"\xb8\x01\n" +
+	"key_cutoff\x18\t \x01(\x06R\tkeyCutoffJ\x04\b\x05\x10\x06\"\xe0\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12\x1f\n" +
 	"\vlimit_bytes\x18\x04 \x01(\x04R\n" +
 	"limitBytes\x12)\n" +
-	"\x10latest_timestamp\x18\x05 \x01(\x06R\x0flatestTimestamp\"\xbb\x01\n" +
+	"\x10latest_timestamp\x18\x05 \x01(\x06R\x0flatestTimestamp\x12&\n" +
+	"\x0frelayed_node_id\x18\x06 \x01(\rR\rrelayedNodeId\"\xbb\x01\n" +
 	"\x0fMeasureResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +

@@ -154,6 +154,11 @@ func (m *MeasureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedNodeId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LatestTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestTimestamp))
@@ -346,6 +351,9 @@ func (m *MeasureRequest) SizeVT() (n int) {
 	}
 	if m.LatestTimestamp != 0 {
 		n += 9
+	}
+	if m.RelayedNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayedNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -762,6 +770,25 @@ func (m *MeasureRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNodeId", wireType)
+			}
+			m.RelayedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1310,6 +1337,25 @@ func (m *MeasureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNodeId", wireType)
+			}
+			m.RelayedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

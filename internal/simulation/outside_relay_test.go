@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 )
 
@@ -78,7 +77,7 @@ func TestVoterThatIsCutOffFromTheOtherVotersUsesARelay(t *testing.T) {
 		return scenario.commitsOnFirstMachine(func() *pb.WriteRequest { return scenario.makePuts(1, 9) }, "aborted")
 	}
 	require.True(t, commitsPuts(startWithCutOffHomeLeader(t, 3, 4, 5)))
-	assert.True(knownbug.ExpectFailure(t, "cut-off-voter-never-relays"), commitsPuts(startWithCutOffHomeLeader(t, 3, 4, 0)))
+	assert.True(t, commitsPuts(startWithCutOffHomeLeader(t, 3, 4, 0)))
 }
 
 func TestSizeCheckOfAPurgeUsesARelay(t *testing.T) {
@@ -93,5 +92,5 @@ func TestSizeCheckOfAPurgeUsesARelay(t *testing.T) {
 		}, "measure the purge")
 	}
 	require.True(t, commitsPurge(true))
-	assert.True(knownbug.ExpectFailure(t, "size-check-not-relayed"), commitsPurge(false))
+	assert.True(t, commitsPurge(false))
 }
