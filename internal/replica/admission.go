@@ -38,6 +38,9 @@ func (proposer *proposer) resumeProposals() {
 	if !leadership.isReady {
 		return
 	}
+	if proposer.releaseQueuedWrites(); replica.leadership != leadership {
+		return
+	}
 	waiting := proposer.deferred
 	proposer.deferred = nil
 	for _, deferred := range waiting {
