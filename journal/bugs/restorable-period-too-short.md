@@ -10,7 +10,7 @@ State: fixed
 `--every`.
 
 **Fix:** A base is due earlier: by that margin, by 10 s for its plan, and by a twentieth of `--every` for its wait behind other spans and for the
-files of a catch-up. It is never due before a quarter of `--every`, so an `--every` below about 30 s can still fall short by seconds. Keeping the
+files of a catch-up. It is never due before a quarter of `--every`, so an `--every` below about 70 s can still fall short by seconds. Keeping the
 change file longer was rejected, because it has purged rows.
 
 **Test:** `TestKeepMinusEveryIsRestorable` in `internal/simulation`.
