@@ -133,3 +133,12 @@ func TestVoterThatIsDownCountsAsCutOffWithoutARequest(t *testing.T) {
 	}
 	require.True(t, router.IsCutOffFrom(route))
 }
+
+func TestOldFailuresDoNotCutAVoterOffFromLivePeers(t *testing.T) {
+	route := newRoute(1, 1, "", "", 1, 1)
+	router := NewRouter(RouterOptions{NodeID: route.Shard.Replicas[1].GetNode(), IsUp: func(identity.NodeID) bool { return true }})
+	for _, replica := range route.Shard.Replicas {
+		router.EndRequest(replica.GetNode(), false)
+	}
+	require.False(t, router.IsCutOffFrom(route))
+}

@@ -93,14 +93,21 @@ func (router *Router) MayBeReachable(node identity.NodeID) bool {
 	return router.IsReachable(node) || router.options.IsUp(node) && router.isBypassOld(node, router.options.Loop.GetMonotonicTime())
 }
 
-// IsCutOffFrom reports whether another node leads route, and each of its other voters is down or has left its last request unanswered.
+// IsCutOffFrom reports whether this node reaches no other voter of route. With a replica it has their heartbeats, which
+// are more recent than a failed request. Without one, each voter is down or has left its last request unanswered.
 func (router *Router) IsCutOffFrom(route *pb.Route) bool {
-	own := router.options.NodeID
-	return route != nil && (own == 0 || identity.NodeID(route.LeaderNodeId) != own) &&
-		!slices.ContainsFunc(route.Shard.Replicas, func(replica *pb.ReplicaDescriptor) bool {
-			node := replica.GetNode()
-			return replica.IsVoter() && node != own && !router.hasFailed[node] && router.options.IsUp(node)
-		})
+	own, hasReplica := router.options.NodeID, router.hasReplica(route)
+	if route == nil || hasReplica && identity.NodeID(route.LeaderNodeId) == own {
+		return false
+	}
+	return !slices.ContainsFunc(route.Shard.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+		node := replica.GetNode()
+		return replica.IsVoter() && node != own && router.options.IsUp(node) && (hasReplica || !router.hasFailed[node])
+	})
+}
+
+func (router *Router) hasReplica(route *pb.Route) bool {
+	return route != nil && route.Shard.FindReplica(router.options.NodeID) != nil
 }
 
 // GetRequestCount returns the number of unanswered requests to node.
@@ -135,7 +142,7 @@ func (router *Router) Watch(attempt *Attempt) {
 	attempt.startTime = router.options.Loop.GetMonotonicTime()
 	leader := identity.NodeID(attempt.Route.GetLeaderNodeId())
 	attempt.isBypass = leader != attempt.Node && !router.IsReachable(leader)
-	if attempt.isBypass || len(router.hasFailed) > 0 && router.IsCutOffFrom(attempt.Route) { // A probe's answer clears a failure.
+	if attempt.isBypass || len(router.hasFailed) > 0 && !router.hasReplica(attempt.Route) && router.IsCutOffFrom(attempt.Route) {
 		router.reportStall(leader, attempt.FindSegment(), attempt.startTime)
 	}
 	if router.attempts = append(router.attempts, attempt); len(router.attempts) == 1 {

@@ -29,7 +29,6 @@ func (scenario *scenario) moveShardAhead(leader *machine, key int, lead time.Dur
 // before both puts, and the second one after them. The second leader stamps its put before it hears that the first shard is ahead.
 func (scenario *scenario) readAcrossTwoPuts(gateway *machine, read *pb.Request) *pb.ScanPage {
 	t, firstLeader, secondLeader := scenario.t, scenario.machines[1], scenario.machines[2]
-	var delay time.Duration // It begins after the first shard's report, whose confirmation may need the second leader.
 	scenario.world.AddInterceptor(func(_, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
 		switch {
 		case to != secondLeader.id:
@@ -37,12 +36,11 @@ func (scenario *scenario) readAcrossTwoPuts(gateway *machine, read *pb.Request) 
 		case decodeShardRequest(channel, payload).GetGetReadTimestamp():
 			return 100 * time.Millisecond, false
 		}
-		return delay, false
+		return 30 * time.Millisecond, false
 	})
 	var response *pb.Response
 	gateway.process.Post(func() { gateway.node.Serve(read, func(result *pb.Response) { response = result }) })
 	scenario.runFor(10 * time.Millisecond)
-	delay = 30 * time.Millisecond
 	scenario.moveShardAhead(firstLeader, 1, maxClockOffset*9/10)
 	earlierCommit := scenario.servePut(firstLeader, 1)
 	laterCommit := scenario.servePut(secondLeader, 9)

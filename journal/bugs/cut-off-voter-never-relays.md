@@ -10,7 +10,8 @@ of the test, while `status` reported the cluster as available.
 **Cause:** `Router.IsCutOffFrom` needs a failed request to every voter. The node is a voter itself and never fails, so the coordinator picks no relay
 outside the shard.
 
-**Fix:** The check leaves the node itself out.
+**Fix:** A node with a replica counts as cut off if the other voters are down. A first version also counted their failed requests, which can date from the
+node's start: a healthy voter then took itself for cut off, and that changed the course of a test of read order.
 
 **Test:** `TestVoterThatIsCutOffFromTheOtherVotersUsesARelay` in `internal/simulation`.
 
