@@ -76,5 +76,16 @@ func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClu
 // RestoreSpan loads the first rows of a span from the attached repository. Call it again with the Restore.Source and
 // the ResumeKey of the result, until that key is empty.
 func (client *Client) RestoreSpan(ctx context.Context, request *pb.RestoreSpanRequest) (*pb.RestoreSpanResponse, error) {
+	ctx = client.BindContext(ctx)
+	if span := request.GetSource().GetSpan(); span != nil && !request.IsDryRun {
+		fence, err := callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: []*pb.Span{span}})
+		if err != nil {
+			return nil, err
+		}
+		received := &client.getBinding(ctx).received
+		received.observeTimestamp(fence.GetToken())
+		request = proto.CloneOf(request)
+		request.FenceTimestamp = received.getAfterTimestamp()
+	}
 	return callBackups(ctx, client, pb.BackupsClient.RestoreSpan, request)
 }

@@ -99,7 +99,6 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 			}
 		}
 	}
-	client.getBinding(ctx).received.observeTimestamp(uint64(result.Timestamp))
 	return result, nil
 }
 
@@ -170,7 +169,7 @@ func (client *Client) sendChunks(ctx context.Context, chunksByLeader map[identit
 		for range min(len(queue), chunksPerNode) {
 			group.Go(func() (err error) {
 				for chunk := range queue {
-					chunk.response, err = client.sendChunk(ctx, leader, template.CopyWithRows(chunk.rows))
+					chunk.response, err = client.sendFencedChunk(ctx, leader, template.CopyWithRows(chunk.rows))
 					if err != nil {
 						return err
 					}
@@ -180,6 +179,36 @@ func (client *Client) sendChunks(ctx context.Context, chunksByLeader map[identit
 		}
 	}
 	return group.Wait()
+}
+
+// sendFencedChunk sends request, and then its rows whose fence was stale. Nobody does that for an abandoned attempt.
+func (client *Client) sendFencedChunk(ctx context.Context, leader identity.NodeID, request *pb.LoadRequest) (*pb.LoadResponse, error) {
+	ctx, cancel := client.limitContext(ctx)
+	defer cancel()
+	received, rows := &client.getBinding(ctx).received, request.Rows
+	combined := &pb.LoadResponse{Results: slices.Repeat([]pb.LoadResult{pb.LoadResult_LOAD_RESULT_STALE_FENCE}, len(rows))}
+	for len(request.Rows) > 0 {
+		if !request.IsDryRun {
+			request.FenceTimestamp = max(request.AsOf, received.getAfterTimestamp())
+		}
+		response, err := client.sendChunk(ctx, leader, request)
+		if err != nil {
+			return nil, err
+		}
+		received.observeTimestamp(response.Timestamp)
+		combined.Timestamp, request = max(combined.Timestamp, response.Timestamp), request.CopyWithRows(nil)
+		results := response.Results
+		for index, previous := range combined.Results {
+			if previous != pb.LoadResult_LOAD_RESULT_STALE_FENCE {
+				continue
+			}
+			combined.Results[index], results = results[0], results[1:]
+			if combined.Results[index] == pb.LoadResult_LOAD_RESULT_STALE_FENCE {
+				request.Rows = append(request.Rows, rows[index])
+			}
+		}
+	}
+	return combined, nil
 }
 
 func (client *Client) sendChunk(ctx context.Context, leader identity.NodeID, request *pb.LoadRequest) (*pb.LoadResponse, error) {

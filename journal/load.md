@@ -62,7 +62,7 @@ A load with an as-of time does not use those records. Whether it stops then depe
 
 | Decision | Reason |
 |---|---|
-| A chunk has no request ID. | It is idempotent. A retry may count its own rows as superseded. |
+| A chunk has no request ID. | It is idempotent. A retry may count its own rows as superseded. A [fence](bugs/delayed-load-after-seal.md) stops abandoned attempts. |
 | A job is part of the GC policy, and expires by wall clocks. | Splits inherit it for free. A job that ends early causes a refusal, never a wrong row. |
 | A leader waits for the publication of receipts once per history, for all its replicas. | That wait visits every shard, which is too much for each chunk. |
 | A purge is exempt by its request ID, and a point delete by its timestamp and key. | Purges of different shards can share a commit timestamp. |

@@ -431,9 +431,12 @@ type RestoreSpanRequest struct {
 	// in which one of them is not sealed.
 	IsDryRun bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	// The resume_key of the previous response, whose source this request must have.
-	ResumeKey     []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeKey []byte `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// As in LoadRequest: a token of GetFence for the span, at or above that of the previous call.
+	// The call ends before the first row for which it is stale.
+	FenceTimestamp uint64 `protobuf:"fixed64,21,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreSpanRequest) Reset() {
@@ -492,6 +495,13 @@ func (x *RestoreSpanRequest) GetResumeKey() []byte {
 		return x.ResumeKey
 	}
 	return nil
+}
+
+func (x *RestoreSpanRequest) GetFenceTimestamp() uint64 {
+	if x != nil {
+		return x.FenceTimestamp
+	}
+	return 0
 }
 
 type RestoreSpanResponse struct {
@@ -1272,14 +1282,15 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12(\n" +
 	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12'\n" +
-	"\x0fobserves_writer\x18\x14 \x01(\bR\x0eobservesWriter\"\xb3\x01\n" +
+	"\x0fobserves_writer\x18\x14 \x01(\bR\x0eobservesWriter\"\xdc\x01\n" +
 	"\x12RestoreSpanRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12,\n" +
 	"\x12allow_lost_deletes\x18\x02 \x01(\bR\x10allowLostDeletes\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\xd4\x01\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\x12'\n" +
+	"\x0ffence_timestamp\x18\x15 \x01(\x06R\x0efenceTimestamp\"\xd4\x01\n" +
 	"\x13RestoreSpanResponse\x12.\n" +
 	"\arestore\x18\x01 \x01(\v2\x14.tidemark.v1.RestoreR\arestore\x12#\n" +
 	"\rresult_counts\x18\x02 \x03(\x04R\fresultCounts\x12\x1d\n" +

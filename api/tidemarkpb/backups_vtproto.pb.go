@@ -365,6 +365,14 @@ func (m *RestoreSpanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
 		copy(dAtA[i:], m.ResumeKey)
@@ -1220,6 +1228,9 @@ func (m *RestoreSpanRequest) SizeVT() (n int) {
 	l = len(m.ResumeKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FenceTimestamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2349,6 +2360,16 @@ func (m *RestoreSpanRequest) UnmarshalVT(dAtA []byte) error {
 				m.ResumeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestamp", wireType)
+			}
+			m.FenceTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4905,6 +4926,16 @@ func (m *RestoreSpanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestamp", wireType)
+			}
+			m.FenceTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

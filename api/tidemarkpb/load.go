@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // The limits of loads. MaxBatchBytes applies too.
@@ -67,7 +68,7 @@ func (request *LoadRequest) CopyWithRows(rows []*Row) *LoadRequest {
 	return &LoadRequest{
 		Rows: rows, AsOf: request.AsOf, DefaultOrigin: request.DefaultOrigin, FillsAbsentKeys: request.FillsAbsentKeys,
 		AllowLostDeletes: request.AllowLostDeletes, UndonePurgeIds: request.UndonePurgeIds, OmitsCoveredRows: request.OmitsCoveredRows,
-		IsDryRun: request.IsDryRun,
+		IsDryRun: request.IsDryRun, FenceTimestamp: request.FenceTimestamp, IsRestore: request.IsRestore,
 	}
 }
 
@@ -86,13 +87,17 @@ func ListKeys(rows []*Row) [][]byte {
 	return keys
 }
 
-// NewPutRequest returns a write that needs the same permissions as a load of rows.
-func NewPutRequest(rows []*Row) *Request {
-	write := &WriteRequest{Mutations: make([]*Mutation, len(rows))}
-	for index, row := range rows {
+// NewEquivalentRequest returns a request that needs the same permissions on keys as the load: write, and read because
+// a result reveals the key's state. An undo also needs range-delete.
+func (request *LoadRequest) NewEquivalentRequest() *Request {
+	write := &WriteRequest{Mutations: make([]*Mutation, len(request.Rows))}
+	for index, row := range request.Rows {
 		write.Mutations[index] = &Mutation{Key: row.Key}
+		if len(request.UndonePurgeIds) > 0 {
+			write.RangeDeletes = append(write.RangeDeletes, NewSpan(keyspan.FromKey(row.Key)))
+		}
 	}
-	return &Request{Write: write}
+	return &Request{MultiGet: &MultiGetRequest{Keys: ListKeys(request.Rows)}, Write: write}
 }
 
 // Validate returns an INVALID_ARGUMENT error if the job breaks a limit, or nil.

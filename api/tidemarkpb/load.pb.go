@@ -34,6 +34,9 @@ const (
 	// A purge that committed after as_of, with a cutoff at or above the origin, removes the row.
 	LoadResult_LOAD_RESULT_PURGED LoadResult = 4
 	LoadResult_LOAD_RESULT_SEALED LoadResult = 5
+	// The row would be loaded, but a seal or a row of its key may have been removed above fence_timestamp.
+	// Send it again, with the response's timestamp as the fence.
+	LoadResult_LOAD_RESULT_STALE_FENCE LoadResult = 6
 )
 
 // Enum value maps for LoadResult.
@@ -45,6 +48,7 @@ var (
 		3: "LOAD_RESULT_DELETED",
 		4: "LOAD_RESULT_PURGED",
 		5: "LOAD_RESULT_SEALED",
+		6: "LOAD_RESULT_STALE_FENCE",
 	}
 	LoadResult_value = map[string]int32{
 		"LOAD_RESULT_UNSPECIFIED": 0,
@@ -53,6 +57,7 @@ var (
 		"LOAD_RESULT_DELETED":     3,
 		"LOAD_RESULT_PURGED":      4,
 		"LOAD_RESULT_SEALED":      5,
+		"LOAD_RESULT_STALE_FENCE": 6,
 	}
 )
 
@@ -102,7 +107,12 @@ type LoadRequest struct {
 	OmitsCoveredRows bool `protobuf:"varint,7,opt,name=omits_covered_rows,json=omitsCoveredRows,proto3" json:"omits_covered_rows,omitempty"`
 	// Return the results or the refusal, but store no row. The purges of undone_purge_ids need not be marked yet.
 	// It needs cluster version 4: an earlier release ignores it.
-	IsDryRun      bool `protobuf:"varint,20,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	IsDryRun bool `protobuf:"varint,20,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// Keeps an abandoned attempt from storing a row that another attempt has reported as left out. It is as_of, or a later timestamp
+	// that the cluster has returned. No attempt for a row may have a lower one than an earlier attempt. Zero disables the check.
+	FenceTimestamp uint64 `protobuf:"fixed64,21,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
+	// The rows come from RestoreSpan, so the leaders also require the admin role.
+	IsRestore     bool `protobuf:"varint,22,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +199,20 @@ func (x *LoadRequest) GetOmitsCoveredRows() bool {
 func (x *LoadRequest) GetIsDryRun() bool {
 	if x != nil {
 		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *LoadRequest) GetFenceTimestamp() uint64 {
+	if x != nil {
+		return x.FenceTimestamp
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
 	}
 	return false
 }
@@ -657,7 +681,7 @@ var File_api_tidemarkpb_load_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xbf\x02\n" +
+	"\x19api/tidemarkpb/load.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x87\x03\n" +
 	"\vLoadRequest\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12%\n" +
@@ -667,7 +691,10 @@ const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12,\n" +
 	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\x14 \x01(\bR\bisDryRun\"\x84\x01\n" +
+	"is_dry_run\x18\x14 \x01(\bR\bisDryRun\x12'\n" +
+	"\x0ffence_timestamp\x18\x15 \x01(\x06R\x0efenceTimestamp\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18\x16 \x01(\bR\tisRestore\"\x84\x01\n" +
 	"\fLoadResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\x0e2\x17.tidemark.v1.LoadResultR\aresults\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12#\n" +
@@ -696,7 +723,7 @@ const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.tidemark.v1.LoadJobR\x04jobs\"Q\n" +
 	"\x11EndLoadJobRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x05fence\x18\x02 \x01(\v2\x12.tidemark.v1.FenceR\x05fence*\xa6\x01\n" +
+	"\x05fence\x18\x02 \x01(\v2\x12.tidemark.v1.FenceR\x05fence*\xc3\x01\n" +
 	"\n" +
 	"LoadResult\x12\x1b\n" +
 	"\x17LOAD_RESULT_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -704,7 +731,8 @@ const file_api_tidemarkpb_load_proto_rawDesc = "" +
 	"\x16LOAD_RESULT_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13LOAD_RESULT_DELETED\x10\x03\x12\x16\n" +
 	"\x12LOAD_RESULT_PURGED\x10\x04\x12\x16\n" +
-	"\x12LOAD_RESULT_SEALED\x10\x052\x8e\x03\n" +
+	"\x12LOAD_RESULT_SEALED\x10\x05\x12\x1b\n" +
+	"\x17LOAD_RESULT_STALE_FENCE\x10\x062\x8e\x03\n" +
 	"\x05Loads\x12?\n" +
 	"\bLoadRows\x12\x18.tidemark.v1.LoadRequest\x1a\x19.tidemark.v1.LoadResponse\x12\\\n" +
 	"\x0fMarkPurgeUndone\x12#.tidemark.v1.MarkPurgeUndoneRequest\x1a$.tidemark.v1.MarkPurgeUndoneResponse\x12H\n" +

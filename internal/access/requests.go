@@ -1,13 +1,10 @@
 package access
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -128,14 +125,6 @@ func (gate *Gate) AuthorizeLocal(user string, request *pb.Request, done func(sto
 	default:
 		gate.authorizeRequest(user, request, func(failure *pb.Error) { done(gate.current.Load().guard, failure) })
 	}
-}
-
-// CheckProposal authorizes a command with the effect of request, which the caller proposes before the loop runs anything else.
-func (gate *Gate) CheckProposal(id identity.ShardID, user string, request *pb.Request) *pb.Error {
-	if IsUnrestricted(user) {
-		return nil
-	}
-	return cmp.Or(gate.options.Store.CheckProposal(id, gate.current.Load().guard), gate.checkRequest(user, request))
 }
 
 func (gate *Gate) authorizeHistoricalRead(user string, request *pb.Request, timestamp hlc.Timestamp, done func(store.Guard, *pb.Error)) {

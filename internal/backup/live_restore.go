@@ -51,7 +51,9 @@ func (service *Service) RestoreSpan(user string, fence *pb.Precondition, request
 			err = live.checkRows(live.response)
 		default:
 			err = live.loadPart(live.response, func(chunk *pb.LoadRequest) (bool, error) {
-				return false, live.loadRows(chunk, []keyspan.Span{{}}, live.response)
+				chunk.FenceTimestamp = request.FenceTimestamp
+				err := live.loadRows(chunk, []keyspan.Span{{}}, live.response)
+				return live.response.ResumeKey != nil, err
 			})
 		}
 		return live.response, err
@@ -59,7 +61,7 @@ func (service *Service) RestoreSpan(user string, fence *pb.Precondition, request
 }
 
 func newSpanResponse() *pb.RestoreSpanResponse {
-	return &pb.RestoreSpanResponse{ResultCounts: make([]uint64, len(pb.LoadResult_name))}
+	return &pb.RestoreSpanResponse{ResultCounts: make([]uint64, pb.LoadResult_LOAD_RESULT_SEALED+1)}
 }
 
 func (live *liveRestore) validateRequest() (err error) {
@@ -192,10 +194,12 @@ func (live *liveRestore) checkRows(results *pb.RestoreSpanResponse) error {
 	})
 }
 
-// loadPart passes the first rows of part to loadChunk, until that returns isLast. It sets results.ResumeKey to the end of their keys.
+// loadPart passes the first rows of part to loadChunk, until that returns isLast. It sets results.ResumeKey to the end of their keys,
+// unless loadChunk has set it.
 func (live *liveRestore) loadPart(results *pb.RestoreSpanResponse, loadChunk func(*pb.LoadRequest) (isLast bool, _ error)) error {
 	load := &pb.LoadRequest{
 		AsOf: live.part.Timestamp, AllowLostDeletes: live.request.AllowLostDeletes, UndonePurgeIds: live.response.Restore.Source.UndonePurges,
+		IsRestore: true,
 	}
 	pageBytes := live.Tuning.PageBytes
 	var reader *repository.RowReader
@@ -223,19 +227,23 @@ func (live *liveRestore) loadPart(results *pb.RestoreSpanResponse, loadChunk fun
 		end = keyspan.GetSuccessor(rows[len(rows)-1].Key)
 		isLast, err = loadChunk(load.CopyWithRows(rows))
 	}
-	if live.selected.Span.GetKeySpan().EndsAfter(end) {
+	if results.ResumeKey == nil && live.selected.Span.GetKeySpan().EndsAfter(end) {
 		results.ResumeKey = end
 	}
 	return err
 }
 
-// loadRows adds the rows of chunk that lie in counted to results.
+// loadRows adds the rows of chunk that lie in counted to results. It sets ResumeKey to the first key whose fence is stale.
 func (live *liveRestore) loadRows(chunk *pb.LoadRequest, counted []keyspan.Span, results *pb.RestoreSpanResponse) error {
 	if failure := chunk.Validate(); failure != nil {
 		return failure
 	}
 	response, err := awaitResult(live.task, func(done func(*pb.LoadResponse, *pb.Error)) { live.Coordinator.LoadRows(chunk, live.user, done) })
 	for index, result := range response.GetResults() {
+		if result == pb.LoadResult_LOAD_RESULT_STALE_FENCE {
+			results.ResumeKey = bytes.Clone(chunk.Rows[index].Key)
+			break
+		}
 		if len(findOverlapping(counted, getOwnSpan, keyspan.FromKey(chunk.Rows[index].Key))) == 0 {
 			continue
 		}

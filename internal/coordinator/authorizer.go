@@ -11,6 +11,8 @@ import (
 type Authorizer interface {
 	// AuthorizeLocal calls done with the guard under which the node's replica may serve a direct request of user.
 	AuthorizeLocal(user string, request *pb.Request, done func(store.Guard, *pb.Error))
+	// AuthorizeLoad checks a load, and fetches a recent grant if necessary. The loader checks it again when it proposes the rows.
+	AuthorizeLoad(user string, request *pb.LoadRequest, done func(*pb.Error))
 	// RequireRoles succeeds once the node has that version of the roles, or a newer one.
 	RequireRoles(version *shardpb.SettingVersion, done func(*pb.Error))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/store"
 )
 
 // ShardLoader makes one attempt to load the rows of request for user, on the local replica of a shard.
@@ -78,8 +77,16 @@ func (handler *shardHandler) loadRows() {
 	respond := func(response *pb.LoadResponse, failure *pb.Error) {
 		handler.finish(&coordinatorpb.ShardResponse{Load: response, Error: failure})
 	}
-	// This fetches a recent grant. The loader checks the roles again when it proposes the rows.
-	handler.authorizeRequest(request.Principal, pb.NewPutRequest(request.Load.Rows), func(store.Guard) {
-		handler.coordinator.loadIntoShard(handler.shardID, request.Load, request.Principal, respond)
-	})
+	loadIfPermitted := func(denial *pb.Error) {
+		if denial != nil {
+			respond(nil, denial)
+		} else {
+			handler.coordinator.loadIntoShard(handler.shardID, request.Load, request.Principal, respond)
+		}
+	}
+	if authorizer := handler.coordinator.authorizer; authorizer != nil {
+		authorizer.AuthorizeLoad(request.Principal, request.Load, loadIfPermitted)
+	} else {
+		loadIfPermitted(nil)
+	}
 }

@@ -51,8 +51,9 @@ func (attempt *attempt) continueWith(failure *pb.Error, next func()) {
 
 func (attempt *attempt) readState() {
 	attempt.keys = pb.ListKeys(attempt.request.Rows)
-	hull, asOf := shard.GetKeyHull(attempt.keys), hlc.Timestamp(attempt.request.AsOf)
-	attempt.service.options.Replicas.ReadStateAfter(attempt.shardID, hull, asOf, func(state *shard.State, failure *pb.Error) {
+	// Every change that follows this attempt's results is then above its fence, and above those of the earlier attempts.
+	hull, lowest := shard.GetKeyHull(attempt.keys), hlc.Timestamp(max(attempt.request.AsOf, attempt.request.FenceTimestamp))
+	attempt.service.options.Replicas.ReadStateAfter(attempt.shardID, hull, lowest, func(state *shard.State, failure *pb.Error) {
 		attempt.state = state
 		attempt.continueWith(failure, attempt.readHistories)
 	})
@@ -67,6 +68,7 @@ func (attempt *attempt) readHistories() {
 	query := shard.HistoryQuery{
 		Keys: unread[:min(len(unread), keysPerTask)], AsOf: hlc.Timestamp(attempt.request.AsOf),
 		ReadTimestamp: attempt.state.HighestTimestamp, UndonePurges: attempt.undonePurges,
+		Fence: hlc.Timestamp(attempt.request.FenceTimestamp),
 	}
 	addPage := func(histories []shard.KeyHistory, threshold hlc.Timestamp, failure *pb.Error) {
 		attempt.histories, attempt.threshold = append(attempt.histories, histories...), max(attempt.threshold, threshold)
@@ -81,7 +83,7 @@ func (attempt *attempt) waitForReceipts() {
 		attempt.readLaterReceipts()
 		return
 	}
-	attempt.service.waitForReceipts(attempt.shardID, attempt.threshold, func(failure *pb.Error) {
+	attempt.service.waitForReceipts(attempt.state.GetMergeEpoch(), attempt.threshold, func(failure *pb.Error) {
 		attempt.continueWith(failure, attempt.readLaterReceipts)
 	})
 }
@@ -125,7 +127,7 @@ func (attempt *attempt) readReceipts(after, through hlc.Timestamp, selectCutoff 
 
 func (attempt *attempt) logRows() {
 	options := &attempt.service.options
-	failure := options.Authorize(attempt.shardID, attempt.user, attempt.request.Rows)
+	failure := options.Authorize(attempt.shardID, attempt.user, attempt.request)
 	if failure != nil {
 		attempt.done(nil, failure)
 		return

@@ -27,6 +27,9 @@ func (filter *rowFilter) filterRows(histories []shard.KeyHistory) (*shardpb.Load
 		if failure != nil {
 			return nil, nil, failure
 		}
+		if result == pb.LoadResult_LOAD_RESULT_LOADED && filter.isFenceStale(histories[index]) {
+			result = pb.LoadResult_LOAD_RESULT_STALE_FENCE
+		}
 		response.Results[index] = result
 		if result == pb.LoadResult_LOAD_RESULT_LOADED {
 			origin, _ := filter.request.GetOrigin(row)
@@ -56,6 +59,12 @@ func (filter *rowFilter) decideRow(row *pb.Row, history shard.KeyHistory) (pb.Lo
 		return filter.decideRowOfUnknownAge(row, history)
 	}
 	return pb.LoadResult_LOAD_RESULT_LOADED, nil
+}
+
+// isFenceStale reports whether another attempt may have left out the key's row, for a seal or a row that is gone since.
+// A deletion of a row that supersedes by its origin also removes the loaded one.
+func (filter *rowFilter) isFenceStale(history shard.KeyHistory) bool {
+	return history.IsUnsealedAfterFence || filter.request.FillsAbsentKeys && history.IsPurgedAfterFence
 }
 
 // decideRowOfUnknownAge loads row unless a deletion may have followed the unknown time at which it was read. That time is not

@@ -26,7 +26,7 @@ type Replicas interface {
 	ReadStateAfter(id identity.ShardID, span keyspan.Span, asOf hlc.Timestamp, done func(*shard.State, *pb.Error))
 	ReadKeyHistories(id identity.ShardID, query shard.HistoryQuery, done func([]shard.KeyHistory, hlc.Timestamp, *pb.Error))
 	ProposeLoad(id identity.ShardID, load *shardpb.Load, done func(shard.Result))
-	GetResolvedTimestamps() map[identity.ShardID]hlc.Timestamp
+	GetResolvedTimestamps() map[shard.MergeEpoch]hlc.Timestamp
 }
 
 // Receipts is the part of receipt.Service that loads use.
@@ -43,8 +43,8 @@ type Options struct {
 	Receipts Receipts
 	// WaitForReceipts is that method of the coordinator.
 	WaitForReceipts func(done func(*pb.Error))
-	// Authorize fails unless the shard may now log rows for user.
-	Authorize func(id identity.ShardID, user string, rows []*pb.Row) *pb.Error
+	// Authorize fails unless the shard may now log the rows of request for user.
+	Authorize func(id identity.ShardID, user string, request *pb.LoadRequest) *pb.Error
 	// HasPredecessor is set if a recovery has founded the cluster. An inherited receipt may then lack its tombstones.
 	HasPredecessor bool
 }
@@ -54,7 +54,7 @@ type Service struct {
 	options                     Options
 	activeBytes, activeRowCount int
 	// publishedThrough has, for some shards, a timestamp through which the directory has received the receipts of all their purges.
-	publishedThrough map[identity.ShardID]hlc.Timestamp
+	publishedThrough map[shard.MergeEpoch]hlc.Timestamp
 }
 
 // New returns a service.
@@ -88,8 +88,8 @@ func (service *Service) LoadIntoShard(id identity.ShardID, request *pb.LoadReque
 
 // waitForReceipts calls done once the directory has received the receipt of each purge that the local replica of a shard has
 // applied at or below through. That needs a leader for every shard, so one wait serves all local shards for a whole history.
-func (service *Service) waitForReceipts(id identity.ShardID, through hlc.Timestamp, done func(*pb.Error)) {
-	if through <= service.publishedThrough[id] {
+func (service *Service) waitForReceipts(epoch shard.MergeEpoch, through hlc.Timestamp, done func(*pb.Error)) {
+	if through <= service.publishedThrough[epoch] {
 		done(nil)
 		return
 	}

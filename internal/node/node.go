@@ -173,7 +173,7 @@ func Start(config Config) (*Node, error) {
 		HasPredecessor: len(config.Recovery.History) > 0,
 		NodeID:         nodeID, Replicas: loadReplicas{node.Store, node.Store.Inspector},
 		Receipts: node.Purges.Receipts, WaitForReceipts: node.Coordinator.WaitForReceipts,
-		Authorize: node.authorizeLoad,
+		Authorize: node.Access.CheckLoadProposal,
 	}).LoadIntoShard)
 	node.startBackups(config)
 	return node, nil
@@ -187,11 +187,6 @@ func (node *Node) startBackups(config Config) {
 		Random: config.Random, Logger: config.Logger,
 	})
 	node.Purges.SetBackups(node.Backups)
-}
-
-// authorizeLoad fails unless user may put the keys of rows.
-func (node *Node) authorizeLoad(id identity.ShardID, user string, rows []*pb.Row) *pb.Error {
-	return node.Access.CheckProposal(id, user, pb.NewPutRequest(rows))
 }
 
 func (node *Node) makeStoreOptions(config Config) store.Options {

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -17,6 +18,8 @@ type HistoryQuery struct {
 	// Keys are strictly ascending, and not empty.
 	Keys                [][]byte
 	AsOf, ReadTimestamp hlc.Timestamp
+	// Fence is at most ReadTimestamp, or zero for none.
+	Fence hlc.Timestamp
 	// UndonePurges are ignored, with their point deletes. Their spans are sorted and disjoint.
 	UndonePurges []*shardpb.Receipt
 }
@@ -24,6 +27,8 @@ type HistoryQuery struct {
 // KeyHistory is what a replica knows about one key at a query's ReadTimestamp. A zero timestamp means none.
 type KeyHistory struct {
 	IsSealed bool
+	// These are set if a removal of a seal, or a purge, of the key may have committed above the query's Fence.
+	IsUnsealedAfterFence, IsPurgedAfterFence bool
 	// RowOrigin is that of the key's row.
 	RowOrigin hlc.Timestamp
 	// The point deletes at or below DeleteHorizon may be forgotten. DeleteTimestamp is that of the newest one above it.
@@ -52,9 +57,13 @@ func (machine *Machine) ReadKeyHistories(query HistoryQuery) (_ []KeyHistory, th
 	threshold = min(state.GetReadThreshold(), query.ReadTimestamp)
 	histories := make([]KeyHistory, len(query.Keys))
 	stored, err := view.LookUpKeys(query.Keys, state.DeleteThreshold, query.ReadTimestamp)
+	hasSealRemoval := query.Fence != 0 && state.hasSealRemovalAfter([]keyspan.Span{hull}, query.Fence)
+	mayLackPurges := query.Fence != 0 && threshold > query.Fence && threshold >= min(state.FirstRangeDelete, state.FirstPointDelete)
 	for index := 0; index < len(stored) && err == nil; index++ {
 		key, history := query.Keys[index], &histories[index]
 		history.IsSealed, history.RowOrigin = state.Seals.ContainsKey(key), stored[index].RowOrigin
+		history.IsUnsealedAfterFence = hasSealRemoval && state.hasSealRemovalAfter([]keyspan.Span{keyspan.FromKey(key)}, query.Fence)
+		history.IsPurgedAfterFence = mayLackPurges
 		// Compaction drops even a job's point delete once a purge hides it, or hides the put that shadows it.
 		history.DeleteHorizon = max(state.DeleteThreshold, min(threshold, query.getUndoneCutoff(key)))
 		history.DeleteTimestamp, err = query.findPointDelete(view, key, history.DeleteHorizon, stored[index].DeleteTimestamp)
@@ -116,6 +125,9 @@ func (query *HistoryQuery) addTombstone(histories []KeyHistory, added tombstone.
 			cutoff = &histories[index].LaterCutoff
 		}
 		*cutoff = max(*cutoff, added.Cutoff)
+		if query.Fence != 0 && added.Commit > query.Fence {
+			histories[index].IsPurgedAfterFence = true
+		}
 	}
 }
 

@@ -177,7 +177,7 @@ func (scenario *loadScenario) startOnLeader(chunk *pb.LoadRequest, configure fun
 	options := load.Options{
 		Replicas: loadReplicas{leader.node.Store, leader.node.Store.Inspector},
 		Receipts: leader.node.Purges.Receipts, WaitForReceipts: leader.node.Coordinator.WaitForReceipts,
-		Authorize: func(identity.ShardID, string, []*pb.Row) *pb.Error { return nil },
+		Authorize: func(identity.ShardID, string, *pb.LoadRequest) *pb.Error { return nil },
 	}
 	configure(&options)
 	var result pb.LoadResult

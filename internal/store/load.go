@@ -31,11 +31,11 @@ func (store *Store) ProposeLoad(id identity.ShardID, load *shardpb.Load, done fu
 }
 
 // GetResolvedTimestamps returns, for each local replica, a timestamp at or below which it has applied every write of its keys.
-func (store *Store) GetResolvedTimestamps() map[identity.ShardID]hlc.Timestamp {
-	timestamps := map[identity.ShardID]hlc.Timestamp{}
+func (store *Store) GetResolvedTimestamps() map[shard.MergeEpoch]hlc.Timestamp {
+	timestamps := map[shard.MergeEpoch]hlc.Timestamp{}
 	for local := range store.listReplicas() {
 		state := local.replica.GetState()
-		timestamps[local.id] = min(state.HighestTimestamp, state.GetUnresolvedWatermark())
+		timestamps[state.GetMergeEpoch()] = min(state.HighestTimestamp, state.GetUnresolvedWatermark())
 	}
 	return timestamps
 }

@@ -49,28 +49,12 @@ func (service *loadService) authorizeRequest(caller guard.Caller, request *pb.Re
 	return service.server.Authorizer.AuthorizeRequest(caller, request)
 }
 
-// authorizeLoad requires write on each key, and read because its result reveals the key's state. An undo also needs range-delete.
-func (service *loadService) authorizeLoad(caller guard.Caller, load *pb.LoadRequest) *pb.Error {
-	mutation := new(pb.Mutation)
-	equivalent := &pb.Request{Get: new(pb.GetRequest), Write: &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}}
-	for _, row := range load.Rows {
-		equivalent.Get.Key, mutation.Key = row.Key, row.Key
-		if len(load.UndonePurgeIds) > 0 {
-			equivalent.Write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(row.Key))}
-		}
-		if denial := service.authorizeRequest(caller, equivalent); denial != nil {
-			return denial
-		}
-	}
-	return nil
-}
-
 func (service *loadService) LoadRows(ctx context.Context, request *pb.LoadRequest) (*pb.LoadResponse, error) {
 	if failure := request.Validate(); failure != nil {
 		return nil, failure
 	}
 	caller := guard.GetCaller(ctx)
-	if denial := service.authorizeLoad(caller, request); denial != nil {
+	if denial := service.authorizeRequest(caller, request.NewEquivalentRequest()); denial != nil {
 		return nil, denial
 	}
 	response, err := guard.CallOnLoop(ctx, service.server.Loop, func(done func(*pb.LoadResponse, *pb.Error)) {
