@@ -123,6 +123,13 @@ func TestRerunIsNotComparedWithALoadedRow(t *testing.T) {
 	cluster.powerOffAll()
 	cluster.requireProgress(cluster.findProblem)
 	require.Equal(t, first.Id, cluster.commitWrite(cluster.makeBatch("job", 1)).Id)
+
+	cluster.createBackup()
+	cluster.waitForLedger()
+	target := cluster.startTarget()
+	require.Nil(t, target.tryRestore(&pb.RestoreClusterRequest{}))
+	target.waitForRestore()
+	require.Equal(t, first.Id, target.commitWrite(target.makeBatch("job", 1)).Id)
 }
 
 func TestReceiptIsKeptForTheRetentionAfterARestoredDiskIsErased(t *testing.T) {

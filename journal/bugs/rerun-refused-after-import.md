@@ -1,6 +1,6 @@
 # The identical rerun of a batch was refused after an import of edited rows
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester who compared reruns with a model.
 
@@ -13,7 +13,7 @@ The refusal now says that the batch has committed, and as which purge.
 
 The first attempt ignored loaded versions. It failed the test: a compaction rewrites a loaded version as an ordinary one at its origin.
 
-Imports from before cluster version 4, and from before a backup that was then restored, are not recorded, and can still cause the refusal.
+A restore counts as such a load. An import from before cluster version 4 is not recorded, and can cause the refusal until the batch's receipt expires.
 
 **Test:** `TestRerunIsNotComparedWithALoadedRow` in `internal/simulation`.
 

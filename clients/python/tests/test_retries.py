@@ -335,11 +335,11 @@ def test_refused_rerun_by_the_same_client_keeps_the_cutoff(client: Client, proxy
     with pytest.raises(tidemark.OutcomeUnknownError):
         proxied.delete_range(span, name=name, cutoff=cutoff)
     first_run_ids = {write.purge.run_id for write in proxy.writes}
-    client.put(b"refused-rerun/new", b"")
+    later_cutoff = client.put(b"refused-rerun/new", b"").commit_timestamp
     proxy.writes.clear()
     with pytest.raises(tidemark.DiskFullError):
         proxied.delete_range(span, name=name, cutoff=cutoff)
-    assert client.delete_range(span, name=name).cutoff == cutoff
+    assert client.delete_range(span, name=name, cutoff=later_cutoff).cutoff == cutoff
     assert client.count_rows(span) == 1
     rerun_ids = {write.purge.run_id for write in proxy.writes}
     assert len(first_run_ids) == len(rerun_ids) == 1

@@ -39,7 +39,8 @@ export class Receipts {
 
   /** Returns the receipt of WriteResult.purgeId, or fails with NOT_FOUND. */
   async getById(purgeId: string): Promise<Receipt> {
-    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { id: checkText("purgeId", purgeId), readsLedgerState: true }));
+    const request = { id: checkText("purgeId", purgeId), readsLedgerState: true };
+    return decodeReceipt(await this.connection.readMessage(methods.getPurge, request));
   }
 
   /** Returns the receipt of the purge with this name, or fails with NOT_FOUND. */
