@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -19,6 +21,8 @@ const (
 	// An ordinary purge, of up to maxOrdinaryPurgeBytes, has ordinaryReserveFactor times the reserve of the others.
 	maxOrdinaryPurgeBytes = 1 << 10
 	ordinaryReserveFactor = 4
+	// Each user's reserve of seals and policies is MemoryLimits.SealBytes divided by ruleReserveDivisor.
+	ruleReserveDivisor = 64
 	// minRequestLifetime is how long even a shard that exceeds MemoryLimits.ResultBytes keeps a result.
 	// It is the default timeout of the clients' calls.
 	minRequestLifetime = 30 * time.Second
@@ -34,7 +38,7 @@ type MemoryLimits struct {
 	UserTombstoneBytes int64
 	// MaxTombstoneBytes ends the reserves, of which each user and each new leader has its own.
 	MaxTombstoneBytes int64
-	// SealBytes is the memory of the shard's seals and retention policies from which it accepts no further one.
+	// SealBytes is the memory of the shard's seals and retention policies from which only the users' reserves remain.
 	SealBytes int64
 	// ResultBytes is the memory of the shard's stored results from which they are evicted early.
 	ResultBytes int64
@@ -71,7 +75,7 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 			operationCount, limit, replica.host.Node)
 	}
 	if shardpb.ChangesSeals(request) && !request.SealChange.GetIsRemoval() {
-		if failure := replica.checkSealMemory(); failure != nil {
+		if failure := replica.admitRule(request); failure != nil {
 			return failure
 		}
 	}
@@ -85,11 +89,28 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 	return failure
 }
 
-func (replica *Replica) checkSealMemory() *pb.Error {
-	if usedBytes, limit := replica.state.GetRuleMemoryBytes(), replica.memoryLimits.SealBytes; limit > 0 && usedBytes >= limit {
+// admitRule refuses a write that adds a seal or a policy, or charges it to its user's reserve, while the shard is at its limit.
+func (replica *Replica) admitRule(request *pb.WriteRequest) *pb.Error {
+	usedBytes, limit := replica.state.GetRuleMemoryBytes(), replica.memoryLimits.SealBytes
+	if limit == 0 || usedBytes < limit {
+		replica.ruleCharges = nil
+		return nil
+	}
+	if change := request.SealChange.GetRetention(); change != nil && replica.state.Retention.FindNeighbors(change.Span.GetKeySpan()).Equal.Timestamp != 0 {
+		return nil // A replacement takes no further memory.
+	}
+	user, maxBytes := request.Purge.GetPrincipal(), limit+limit/2
+	if security.IsReserved(user) {
+		maxBytes = 2 * limit
+	}
+	if user == "" || usedBytes >= maxBytes || replica.ruleCharges[user] > limit/ruleReserveDivisor {
 		return pb.NewInvalidError("the seals of shard %d take %d bytes of the %d that --memory leaves them on node %d; "+
 			"remove some seals or retention policies, or raise --memory", replica.shardID, usedBytes, limit, replica.host.Node)
 	}
+	if replica.ruleCharges == nil {
+		replica.ruleCharges = map[string]int64{}
+	}
+	replica.ruleCharges[strings.Clone(user)] += int64(request.SizeVT())
 	return nil
 }
 

@@ -83,7 +83,11 @@ func (change *sealChange) tryID(sequence uint64) {
 
 func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
-	return &pb.WriteRequest{Id: id, SealChange: proto.CloneOf(change.operation)}
+	write := &pb.WriteRequest{Id: id, SealChange: proto.CloneOf(change.operation)}
+	if change.user != "" {
+		write.Purge = &pb.PurgeOptions{Principal: change.user}
+	}
+	return write
 }
 
 // sendWrite sends the write with sequence. All lower sequences must have aborted.
