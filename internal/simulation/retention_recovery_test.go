@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 // loseExemption returns two shards that meet at key 5, with a policy of 30 s, and rows at the keys 1, 4 and 6.
@@ -48,4 +51,18 @@ func TestShardsThatDisagreeAboutAPolicyDoNotMerge(t *testing.T) {
 	require.ErrorContains(t, failure, "different retention policies")
 	scenario.setRetention(3, 8, 0)
 	require.Nil(t, scenario.tryMerge())
+}
+
+func TestRecoveryIsNotFinishedWhileShardsDisagreeAboutAPolicy(t *testing.T) {
+	scenario, gateway := loseExemption(t)
+	finishRecovery := func() *pb.Error {
+		return scenario.waitForCall(func(done func(*pb.Error)) { gateway.process.Post(func() { gateway.node.FinishRecovery(nil, done) }) })
+	}
+	assert.Contains(t, finishRecovery().GetMessage(), "only some shards")
+	scenario.runFor(time.Minute)
+	require.True(t, scenario.hasRow(gateway, 4))
+	scenario.setRetention(3, 8, 0)
+	require.Nil(t, finishRecovery())
+	scenario.runFor(time.Minute)
+	require.Equal(t, []bool{false, true, true}, []bool{scenario.hasRow(gateway, 1), scenario.hasRow(gateway, 4), scenario.hasRow(gateway, 6)})
 }

@@ -307,7 +307,7 @@ func (service *adminService) FinishRecovery(ctx context.Context, request *pb.Fin
 	return backend.CallWithRolesCheck(ctx, service.server.Backend, pb.Admin_FinishRecovery_FullMethodName,
 		func(rolesCheck *directory.Change, done func(*pb.FinishRecoveryResponse, *pb.Error)) {
 			node, finish := service.server.Node, func(failure *pb.Error) { done(&pb.FinishRecoveryResponse{}, failure) }
-			node.Directory.FinishRecovery(rolesCheck, func(failure *pb.Error) {
+			node.FinishRecovery(rolesCheck, func(failure *pb.Error) {
 				if failure != nil {
 					finish(failure)
 				} else {
