@@ -24,7 +24,9 @@ func (coordinator *Coordinator) FindSplitPolicy(done func(*pb.RetentionPolicy, *
 	// readPolicies asks the shard of key for the policies that cross bound, even if bound is that shard's end.
 	readPolicies := func(key, bound []byte, done func([]*pb.RetentionPolicy, *coordinatorpb.ShardResponse)) {
 		query := &coordinatorpb.RetentionQuery{Span: pb.NewSpan(keyspan.FromKey(bound))}
-		job.newKeyCall(key, func(routing.Segment) *coordinatorpb.ShardRequest { return &coordinatorpb.ShardRequest{ListRetention: query} },
+		job.newKeyCall(key, func(routing.Segment) *coordinatorpb.ShardRequest {
+			return &coordinatorpb.ShardRequest{ListRetention: query}
+		},
 			func(response *coordinatorpb.ShardResponse) {
 				done(slices.DeleteFunc(response.Policies, func(policy *pb.RetentionPolicy) bool { return bytes.Equal(policy.Span.Start, bound) }), response)
 			}).start()

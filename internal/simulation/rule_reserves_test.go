@@ -30,7 +30,9 @@ func TestOneUsersPoliciesBlockNoOtherUser(t *testing.T) {
 			})
 		})
 	}
-	makeSpan := func(index int) *pb.Span { return pb.NewSpan(keyspan.FromPrefix(fmt.Appendf(makeKey(8), "/%04d/", index))) }
+	makeSpan := func(index int) *pb.Span {
+		return pb.NewSpan(keyspan.FromPrefix(fmt.Appendf(makeKey(8), "/%04d/", index)))
+	}
 	policyCount := 0
 	for ; setPolicy("a", makeSpan(policyCount)) == nil; policyCount++ {
 		require.Less(t, policyCount, 1000)
