@@ -45,6 +45,9 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 	survey.baseTimestamp = survey.coveredThrough
 	for region := range repository.ListRegions(catalog, keyspan.Span{}) {
 		period, _ := region.FindPeriod(policy.writerID, uint64(hlc.MaxTimestamp))
+		if period.IsRestored() { // Its base is another writer's, which may expire at any time.
+			period = repository.Period{}
+		}
 		survey.baseTimestamp = min(survey.baseTimestamp, period.Base.GetEndTimestamp())
 		if period.Base.GetEndTimestamp() < policy.requested || policy.every > 0 && policy.isScheduled(region, period, held.GetLowestIn(region.Span)) {
 			survey.dueSpans = append(survey.dueSpans, region.Span)

@@ -167,6 +167,12 @@ func (collector *changeCollector) addRules(segment *backuppb.Segment, timestamp 
 		summary.HighestTimestamp = max(summary.HighestTimestamp, survey.HighestTimestamp)
 		summary.RequestTimestampBound = max(summary.RequestTimestampBound, survey.RequestTimestampBound)
 	}
+	if len(unreadSpans) > 0 {
+		deferred := collector.ledger.DeferShorterPolicies(segment, unreadSpans)
+		maps.DeleteFunc(checksums, func(bounds [2]string, _ uint64) bool { // The next round reads them again.
+			return slices.ContainsFunc(deferred, keyspan.Span{Start: []byte(bounds[0]), End: []byte(bounds[1])}.Overlaps)
+		})
+	}
 	collector.ruleChecksums = checksums
 	if err == nil {
 		collector.publishedThrough = timestamp

@@ -80,6 +80,9 @@ func (writer *changeWriter) writeWindows(task *task, last *repository.FileName, 
 	}
 	// A directory that was unmounted or replaced would accept the files.
 	opened, err := task.openRepository(writer.target.Status.Repository.Url, writer.target.RepositoryId)
+	if err == nil {
+		err = writer.checkNoCopy(task, opened)
+	}
 	upload := &changeUpload{writer: writer, task: task, unread: windows, file: changeFile{FileBuilder: fileBuilders.Get().(*repository.FileBuilder)}}
 	for err == nil && len(upload.unread) > 0 {
 		err = upload.writeFile(opened, last, timestamp)

@@ -42,6 +42,8 @@ type changeWriter struct {
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
 	hasFailed                     bool
+	// isOriginal is set once checkNoCopy has succeeded.
+	isOriginal bool
 	// Until the monotonic time coverageExpiryTime, progress is recent enough that repeating changes costs less than reading the repository.
 	coverageExpiryTime time.Duration
 }
@@ -283,7 +285,7 @@ func (writer *changeWriter) readProgress(task *task) error {
 // Without one, it returns the end of the change files, which a later base may continue.
 func findContinuation(region *repository.Region, writerID uint64, minTimestamp hlc.Timestamp) hlc.Timestamp {
 	for _, period := range region.Periods {
-		if end := hlc.Timestamp(period.EndTimestamp); period.GetWriterID() == writerID && end >= minTimestamp {
+		if end := hlc.Timestamp(period.EndTimestamp); period.WriterID == writerID && end >= minTimestamp {
 			return end
 		}
 	}

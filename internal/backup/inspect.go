@@ -92,7 +92,7 @@ func (task *task) verifyPage(url, position, verificationID string, mustLoad bool
 		return response, err
 	}
 	return response, task.runBlocking(func() error {
-		if _, _, err := source.planRestore(new(pb.RestoreSource)); err != nil {
+		if _, _, err := source.planClusterRestore(new(pb.RestoreSource)); err != nil {
 			return fmt.Errorf("the files are intact, but a restore of the newest time would be refused: %w", err)
 		}
 		return nil

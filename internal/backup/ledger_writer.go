@@ -104,6 +104,10 @@ func (writer *ledgerWriter) runRound() error {
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now := writer.Loop.GetMonotonicTime()
 	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {
+		if err := writer.reserveAppend(segment.Summary); err != nil {
+			writer.hasFailed = true
+			return err
+		}
 		// A directory that was unmounted or replaced would accept the segment.
 		_, appendError := writer.openRepository(writer.getURL(), writer.target.RepositoryId)
 		if appendError == nil {

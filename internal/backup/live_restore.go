@@ -194,6 +194,26 @@ func (live *liveRestore) checkRows(results *pb.RestoreSpanResponse) error {
 	})
 }
 
+// openRows omits the rows that the take-overs before the part's timestamp have purged. The loads apply the later purges.
+func (live *liveRestore) openRows() (reader *repository.RowReader, err error) {
+	query := repository.RowQuery{Part: live.part, MaxChangeBytes: changePageCount * live.Tuning.PageBytes}
+	if len(live.part.Rollbacks) > 0 {
+		err = live.visitPurges(live.part, 0, func(receipt *shardpb.Receipt, isApplied bool) {
+			if isApplied {
+				query.Purges = appendTombstones(query.Purges, receipt, getPartSpan(live.part))
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = live.runBlocking(func() (err error) {
+		reader, err = live.source.OpenRows(query)
+		return err
+	})
+	return reader, err
+}
+
 // loadPart passes the first rows of part to loadChunk, until that returns isLast. It sets results.ResumeKey to the end of their keys,
 // unless loadChunk has set it.
 func (live *liveRestore) loadPart(results *pb.RestoreSpanResponse, loadChunk func(*pb.LoadRequest) (isLast bool, _ error)) error {
@@ -202,11 +222,7 @@ func (live *liveRestore) loadPart(results *pb.RestoreSpanResponse, loadChunk fun
 		IsRestore: true,
 	}
 	pageBytes := live.Tuning.PageBytes
-	var reader *repository.RowReader
-	err := live.runBlocking(func() (err error) {
-		reader, err = live.source.OpenRows(repository.RowQuery{Part: live.part, MaxChangeBytes: changePageCount * pageBytes})
-		return err
-	})
+	reader, err := live.openRows()
 	var records, end []byte
 	for pageCount, isLast := 0, false; pageCount < livePageCount && !isLast && err == nil; pageCount++ {
 		var rows []*pb.Row

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -49,7 +50,7 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 		canonical, previous, record := &pb.RestoreClusterRequest{Source: selected, TakeOver: request.TakeOver}, task.restore, task.restore
 		switch {
 		case previous == nil || previous.Restore.State == restoreCancelled:
-			record, err = task.makeRestoreRecord(canonical)
+			record, err = task.makeRestoreRecord(canonical, request)
 		case !isSameRestore(previous, canonical) || !task.IsRestoring() && (request.IsDryRun || previous.FenceToken != request.Fence.GetToken()):
 			err = pb.NewInvalidError("a restore needs a new cluster, but %s has been or is being restored into this one", previous.Restore.Source.Url)
 		}
@@ -70,6 +71,9 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 			}
 			return nil
 		})
+		if record != previous && (err == nil || isPermanent(err)) && task.restore.GetPlanId() != record.PlanId { // Another call has won.
+			_ = task.removePlan(record)
+		}
 		return task.restore.GetRestore(), err
 	})
 }
@@ -81,8 +85,8 @@ func isSameRestore(record *backuppb.RestoreRecord, request *pb.RestoreClusterReq
 	return proto.Equal(record.Request, request)
 }
 
-// makeRestoreRecord checks the cluster and the repository, and changes neither.
-func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backuppb.RestoreRecord, error) {
+// makeRestoreRecord checks the cluster and the repository for request, the canonical form of call. It then stores the plan, unless call is a dry run.
+func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*backuppb.RestoreRecord, error) {
 	err := task.checkUnused()
 	if err != nil {
 		return nil, err
@@ -92,8 +96,9 @@ func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backupp
 		return nil, err
 	}
 	record := &backuppb.RestoreRecord{ClusterId: uint64(task.ClusterID), RepositoryId: source.GetID(), Request: proto.CloneOf(request)}
+	var plan *repository.Plan
 	err = task.runBlocking(func() (err error) {
-		record.Restore, _, err = source.planRestore(request.Source)
+		record.Restore, plan, err = source.planClusterRestore(request.Source)
 		if err != nil {
 			return err
 		}
@@ -106,7 +111,15 @@ func (task *task) makeRestoreRecord(request *pb.RestoreClusterRequest) (*backupp
 	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
 	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
-	return record, task.probeNodes(source.url, source.GetID())
+	err = task.probeNodes(source.url, source.GetID())
+	switch {
+	case err != nil:
+	case !call.IsDryRun:
+		err = task.storePlan(record, plan)
+	case call.TakeOver && call.ObservesWriter:
+		record.Restore.IsWriterRunning, err = task.observeWriter(source)
+	}
+	return record, err
 }
 
 // checkUnused keeps a restore from closing any shard of a cluster that is in use. Each shard checks again when it closes.
@@ -160,7 +173,11 @@ func (task *task) advanceRestore() {
 
 func (step *restoreStep) runState() (err error) {
 	restore := step.record.Restore
+	if restore.State == restoreOpening {
+		err = step.removePlan(step.record)
+	}
 	switch {
+	case err != nil:
 	case restore.State == restoreOpening && step.record.Timestamp == 0:
 		return step.openShards(restoreCancelled)
 	case restore.State < restoreOpening && step.record.ClusterId != uint64(step.ClusterID): // A recovery may have lost any of its writes.
@@ -251,13 +268,16 @@ func (step *restoreStep) finishRows() error {
 // fixLedger chooses the ledger's state that the restore applies, after a take-over has made it final.
 func (step *restoreStep) fixLedger() error {
 	ledger := step.source.Ledger
-	_, err := step.makePlan()
+	plan, err := step.makePlan()
+	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
+		err = runInOrder(step.confirmState, func() error { return step.fenceWriter(plan) })
+	}
 	listed := &pb.Restore{Source: step.record.Restore.Source}
 	if err == nil { // The ledger may have grown since the plan.
-		err = step.runBlocking(func() error { return step.source.listPartialBatches(listed) })
-	}
-	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
-		err = runInOrder(step.confirmState, func() error { return step.takeOver(step.source, nil) })
+		err = step.runBlocking(func() error {
+			step.source.describeShortenedHolds(listed, plan)
+			return step.source.listPartialBatches(listed)
+		})
 	}
 	if err != nil {
 		return err
@@ -267,21 +287,11 @@ func (step *restoreStep) fixLedger() error {
 		record.Restore.LedgerTimestamp, record.LedgerSequence = ledger.State.Summary.LedgerTimestamp, ledger.State.Sequence
 		record.Timestamp, record.RequestTimestampBound = uint64(ledger.GetHighestTimestamp()+1), ledger.State.Summary.RequestTimestampBound
 		record.Restore.PartialBatchCount, record.Restore.PartialBatchIds = listed.PartialBatchCount, listed.PartialBatchIds
+		record.Restore.ShortenedHoldCount, record.Restore.ShortenedHolds = listed.ShortenedHoldCount, listed.ShortenedHolds
 		if version.PartialBatches.IsEnabled(step.Directory.GetClusterVersion()) {
 			record.EarlierLostPeriods = ledger.State.Settings.GetLostPeriods()
 		}
 	})
-}
-
-// takeOver appends a segment, which fails if the previous writer has appended since source was loaded, and makes its later appends fail.
-func (task *task) takeOver(source *source, marks []*backuppb.PurgeMark) error {
-	summary := proto.CloneOf(source.State.Summary)
-	if summary.WriterClusterId == uint64(task.ClusterID) {
-		return nil
-	}
-	summary.WriterClusterId = uint64(task.ClusterID)
-	segment := &backuppb.Segment{Summary: summary, Catalog: source.State.Catalog, Marks: marks}
-	return addURL(source.url, task.appendSegment(source.Ledger, segment))
 }
 
 // openShards expires the requests that have waited for the shards: a named purge among them has read its name before the ledger's arrived.

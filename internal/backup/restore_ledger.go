@@ -44,7 +44,7 @@ func (step *restoreStep) copyHolds() error {
 	if err != nil {
 		return err
 	}
-	holds := selectHolds(step.source.State.Settings.GetLegalHolds(), step.record.Restore.Source.Span.GetKeySpan(), plan)
+	holds := selectHolds(step.source.ListOriginalHolds(), step.record.Restore.Source.Span.GetKeySpan(), plan)
 	if len(step.Purges.Holds.ListLegalHolds()) > 0 { // The shards may already follow those of an earlier attempt.
 		holds = nil
 	}
@@ -197,6 +197,9 @@ func (step *restoreStep) copyRules() (err error) {
 			policy.KeepSeconds, policy.Timestamp = 0, step.record.Timestamp
 		}
 	}
+	if selected.Span != nil { // The keys outside it would lack their exemptions.
+		rules.Policies = repository.ClipPolicies(rules.Policies, selected.Span.GetKeySpan())
+	}
 	return runInOrder(func() error {
 		return logRules(step, rules.Seals, func(command *shardpb.Restore, batch []*pb.NamedSeal) { command.Seals = batch })
 	}, func() error {
@@ -260,7 +263,8 @@ func (step *restoreStep) attachSource() error {
 	}
 	ledger := step.source.Ledger
 	segment, isWriter := &backuppb.Segment{Summary: proto.CloneOf(ledger.State.Summary)}, step.ownsLedger(ledger)
-	segment.Summary.WriterClusterId = uint64(step.ClusterID)
+	segment.Summary.WriterClusterId, segment.Summary.AppendToken = uint64(step.ClusterID), 0
+	step.addRowsTimestamp(segment)
 	err := (&changeCollector{task: step.task, ledger: ledger}).addMarks(segment)
 	if err == nil && isWriter {
 		err = addURL(step.source.url, step.appendSegment(ledger, segment))

@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
-	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -17,22 +16,6 @@ import (
 
 // minNodeShardCount is the number of shards that each node should lead, if the base has enough runs.
 const minNodeShardCount = 4
-
-// makePlan returns the same rows in every attempt, or fails if a file has expired.
-func (step *restoreStep) makePlan() (plan *repository.Plan, err error) {
-	restore, selected := step.record.Restore, step.record.Restore.Source
-	err = step.runBlocking(func() error {
-		var failure *pb.Error
-		plan, failure = repository.MakeWriterPlan(step.source.State.Catalog, selected.Span.GetKeySpan(), restore.WriterClusterId,
-			selected.Timestamp, selected.AllowStale)
-		isEqual := func(left, right *pb.StaleSpan) bool { return proto.Equal(left, right) }
-		if failure != nil || !slices.EqualFunc(limitStaleSpans(plan.StaleSpans), restore.StaleSpans, isEqual) {
-			return pb.NewInvalidError("the coverage of %s has changed during the restore, as by an expiry: %s", selected.Url, failure.GetMessage())
-		}
-		return nil
-	})
-	return plan, err
-}
 
 // runWithProgress is runRequests, but periodically and finally stores the result of addProgress.
 func (step *restoreStep) runWithProgress(work *dispatcher, requests []*backuppb.WorkRequest, addProgress func(*backuppb.RestoreRecord)) error {
@@ -76,10 +59,10 @@ func (step *restoreStep) listPartRequests(parts []*backuppb.RestorePart, spans [
 }
 
 func narrowPart(part *backuppb.RestorePart, span keyspan.Span) *backuppb.RestorePart {
-	return &backuppb.RestorePart{Span: pb.NewSpan(span), Timestamp: part.Timestamp, Base: part.Base, Changes: part.Changes}
+	return &backuppb.RestorePart{Span: pb.NewSpan(span), Timestamp: part.Timestamp, Base: part.Base, Changes: part.Changes, Rollbacks: part.Rollbacks}
 }
 
-// splitAtRows spreads the restore over all nodes. Only the key of a restored row may become the bound of a shard.
+// splitAtRows spreads the restore over all nodes. Only a prefix of a visible row's key may become the bound of a shard.
 func (step *restoreStep) splitAtRows() error {
 	plan, err := step.makePlan()
 	if err != nil {
@@ -99,7 +82,7 @@ func (step *restoreStep) splitAtRows() error {
 	}
 	requests := step.listPartRequests(firstParts, []keyspan.Span{{}})
 	for _, request := range requests {
-		request.FindFirstKey, request.RestoreRows = request.RestoreRows, nil
+		request.FindFirstKey, request.RestoreRows, request.HoldTimestamp = request.RestoreRows, nil, 0
 	}
 	var keys [][]byte
 	work := step.newDispatcher()

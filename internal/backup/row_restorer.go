@@ -37,21 +37,32 @@ type rowRestorer struct {
 	err         error
 }
 
+// visitPurges passes the cluster's receipts that overlap part to visit, unless they precede both its times and holdTimestamp.
+// isApplied says that an earlier restore, which the part continues, has removed the rows of the receipt.
+func (task *task) visitPurges(part *backuppb.RestorePart, holdTimestamp uint64, visit func(_ *shardpb.Receipt, isApplied bool)) error {
+	after := min(part.Timestamp, cmp.Or(holdTimestamp, part.Timestamp))
+	if len(part.Rollbacks) > 0 {
+		after = min(after, part.Rollbacks[0].StartTimestamp)
+	}
+	return task.awaitCall(func(done func(*pb.Error)) {
+		task.Purges.Receipts.VisitOverlappingParts(getPartSpan(part), hlc.Timestamp(after), func(receipt *shardpb.Receipt) {
+			rollback := repository.FindRollback(part, receipt.CommitTimestamp)
+			visit(receipt, rollback != nil && !isPurgeNamed(&pb.RestoreSource{UndonePurges: rollback.UndonePurges}, receipt))
+		}, done)
+	})
+}
+
 // openPart reads the purges from the cluster's receipts, which are the ledger's by now.
 func (task *task) openPart(opened *repository.Repository, request *backuppb.WorkRequest, part *backuppb.RestorePart) (*rowRestorer, error) {
 	restorer := &rowRestorer{task: task, record: request.Record, requestIDs: map[hlc.Timestamp]tombstone.RequestID{}}
 	query := repository.RowQuery{
 		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: changePageCount * task.Tuning.PageBytes,
 	}
-	addReceipt := func(receipt *shardpb.Receipt) {
+	err := task.visitPurges(part, request.HoldTimestamp, func(receipt *shardpb.Receipt, isApplied bool) {
 		restorer.requestIDs[hlc.Timestamp(receipt.CommitTimestamp)] = shardpb.ConvertRequestID(receipt.Id)
-		if receipt.CommitTimestamp > part.Timestamp && !isPurgeNamed(request.Record.Restore.Source, receipt) {
+		if isApplied || receipt.CommitTimestamp > part.Timestamp && !isPurgeNamed(request.Record.Restore.Source, receipt) {
 			query.Purges = appendTombstones(query.Purges, receipt, getPartSpan(part))
 		}
-	}
-	after := hlc.Timestamp(min(part.Timestamp, cmp.Or(request.HoldTimestamp, part.Timestamp)))
-	err := task.awaitCall(func(done func(*pb.Error)) {
-		task.Purges.Receipts.VisitOverlappingParts(getPartSpan(part), after, addReceipt, done)
 	})
 	if err != nil {
 		return nil, err
@@ -81,6 +92,8 @@ func appendTombstones(tombstones []tombstone.Tombstone, receipt *shardpb.Receipt
 	return tombstones
 }
 
+// findFirstKey returns the shortest prefix of the part's first row that is not below the part. The request has no hold, because a
+// shard's bound would outlive the erasure of a held, purged row.
 func (task *task) findFirstKey(opened *repository.Repository, request *backuppb.WorkRequest) (key []byte, _ error) {
 	restorer, err := task.openPart(opened, request, request.FindFirstKey)
 	if err != nil {
@@ -91,7 +104,11 @@ func (task *task) findFirstKey(opened *repository.Repository, request *backuppb.
 		first, _ := rowblock.CutRecords(records, 1, 1)
 		return cmp.Or(err, rowblock.VisitRecords(first, func(record *rowblock.Record) { key = bytes.Clone(record.Key) }))
 	})
-	return key, err
+	length := min(len(key), 1)
+	for length < len(key) && bytes.Compare(key[:length], request.FindFirstKey.Span.Start) < 0 {
+		length++
+	}
+	return key[:length], err
 }
 
 // restoreRows returns once none of its commands is in progress.

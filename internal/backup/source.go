@@ -76,6 +76,9 @@ func (task *task) validateSource(selected *pb.RestoreSource) (_ *pb.RestoreSourc
 // selectFiles is repository.MakePlan, but names a damaged change file, and chooses no time that the damage may have lowered.
 func (source *source) selectFiles(selected *pb.RestoreSource) (*repository.Plan, error) {
 	plan, failure := repository.MakePlan(source.State.Catalog, selected)
+	if failure == nil && selected.Timestamp == 0 {
+		failure = source.CheckDefaultPlan(plan, selected.AllowStale)
+	}
 	switch {
 	case failure != nil && source.damage != nil:
 		return nil, pb.NewInvalidError("%s: %v; %s", source.url, source.damage, failure.Message)

@@ -38,7 +38,13 @@ func ReportRepository(ctx context.Context, openStore func(context.Context, strin
 	if err != nil {
 		return &recovery.Report{BackupError: convertError(addURL(url, err)).Message}
 	}
-	return &recovery.Report{BackupTimestamp: uint64(ledger.GetHighestTimestamp())}
+	report := &recovery.Report{BackupTimestamp: uint64(ledger.GetHighestTimestamp())}
+	if attachment.AppendSequence != 0 { // The cluster has version.BackupTakeOvers.
+		report.BackupReference = shardpb.MustMarshal(&backuppb.Attachment{
+			RepositoryId: attachment.RepositoryId, AppendSequence: attachment.AppendSequence, Status: &pb.BackupStatus{Repository: &pb.Repository{Url: url}},
+		})
+	}
+	return report
 }
 
 // listPlansSince returns the recoveries that have led from the cluster writerID to this one.
@@ -82,21 +88,30 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		_, err := ledger.AddChangeFiles(0)
 		return cmp.Or(err, ledger.VisitReceipts(uint64(keptThrough), func(next *backuppb.LedgerReceipt) { recent = append(recent, next) }))
 	})
-	var marks []*backuppb.PurgeMark
-	for _, next := range recent {
-		purge := next.Receipt.ToPurge()
-		state := task.getRecoveredState(purge)
-		if purge.CommitTimestamp > plans[0].StartTimestamp { // The predecessor has continued without the members.
-			state = pb.PurgeState_PURGE_STATE_GIVEN_UP
-		}
-		if state != 0 && ledger.GetMarkedState(purge.Id) == 0 {
-			marks = append(marks, &backuppb.PurgeMark{PurgeId: purge.Id, State: state})
-		}
+	if err != nil {
+		return err
 	}
-	return runInOrder(func() error { return err },
-		func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
-		func() error { return task.storeMissingReceipts(recent) },
-		func() error { return task.takeOver(&source{Ledger: ledger, url: url}, marks) })
+	var marks []*backuppb.PurgeMark
+	start := plans[0].StartTimestamp
+	return task.takeOver(&source{Ledger: ledger, url: url}, func(segment *backuppb.Segment, record *backuppb.TakeOver, added []*backuppb.LedgerReceipt) error {
+		added, recent = append(recent, added...), nil
+		for _, next := range added {
+			purge := next.Receipt.ToPurge()
+			state := task.getRecoveredState(purge)
+			if purge.CommitTimestamp > start { // The predecessor has continued without the members.
+				state = pb.PurgeState_PURGE_STATE_GIVEN_UP
+			}
+			if state != 0 {
+				marks = append(marks, &backuppb.PurgeMark{PurgeId: purge.Id, State: state})
+			}
+		}
+		marks = slices.DeleteFunc(marks, func(mark *backuppb.PurgeMark) bool { return ledger.GetMarkedState(mark.PurgeId) != 0 })
+		// Its files and its ledger_timestamp may then have passed purges of the successor, which they lack.
+		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
+		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
+		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
+			func() error { return task.storeMissingReceipts(added) })
+	})
 }
 
 // storeMissingReceipts also restores their names and claims, unless the successor's clients have used those again.

@@ -19,7 +19,7 @@ func TestRepositoryOfAnEarlierReleaseIsRestored(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/repository-0.8.0")))
 	runner := newCommandRunner(t, nodes)
 	runner.requireExit(exitSuccess, "backup", "verify", "file://"+directory)
-	runner.requireExit(exitSuccess, "backup", "restore", "file://"+directory, "--yes")
+	runner.requireExit(exitSuccess, "backup", "restore", "file://"+directory, "--drill", "--yes")
 	var actual []string
 	for row, err := range dialNodes(t, nodes).Scan(t.Context(), client.NewSpan([]byte("a"), []byte("z")), client.ScanOptions{}).All() {
 		require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 )
 
 func requireInvalidLocation(runner commandRunner, location, expectedMessage string) {
-	for _, arguments := range [][]string{{"backup", "create"}, {"backup", "list"}, {"backup", "restore", "--yes"}} {
+	for _, arguments := range [][]string{{"backup", "create"}, {"backup", "list"}, {"backup", "restore", "--drill", "--yes"}} {
 		require.Contains(runner.t, runner.requireExit(exitInvalidInput, append(arguments, location)...).stderr, expectedMessage)
 	}
 }

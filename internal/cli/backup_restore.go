@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -11,17 +12,20 @@ import (
 	"github.com/wilvane/tidemark/client"
 )
 
+const restoreFailureMessage = "the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, or use a new cluster"
+
 // restoreCommand holds the flags of "backup restore".
 type restoreCommand struct {
 	*app
 	spans                                             spanFlags
 	source                                            pb.RestoreSource
 	isLive, takesOver, allowsLostDeletes, isConfirmed bool
+	isDrill, fencesRunningWriter                      bool
 }
 
 func newBackupRestoreCommand(app *app) *cobra.Command {
 	restore := &restoreCommand{app: app, spans: spanFlags{requiresSeparator: true}}
-	command := newRepositoryCommand(app, "restore URL [SPAN [--live] | --take-over]",
+	command := newRepositoryCommand(app, "restore URL (--take-over | --drill | SPAN [--live])",
 		"Restore a time into a new cluster, or a span into the live one, without the rows that were purged since", restore.runCommand)
 	command.Long += "\n\n" + spanHelp
 	flags := command.Flags()
@@ -34,6 +38,8 @@ func newBackupRestoreCommand(app *app) *cobra.Command {
 	flags.BoolVar(&restore.isLive, "live", false, "load the span into the cluster that writes the repository, while it serves")
 	flags.BoolVar(&restore.allowsLostDeletes, "allow-lost-deletes", false, "with --live, accept that point deletes beyond --history are forgotten")
 	flags.BoolVar(&restore.takesOver, "take-over", false, "fence the cluster that writes the repository, and continue its backups")
+	flags.BoolVar(&restore.fencesRunningWriter, "fence-running-writer", false, "with --take-over, also if that cluster is still running")
+	flags.BoolVar(&restore.isDrill, "drill", false, "only read the repository, which gets none of this cluster's writes and purges")
 	flags.BoolVarP(&restore.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	return command
 }
@@ -50,6 +56,13 @@ func (restore *restoreCommand) runCommand(ctx context.Context, cluster *client.C
 	switch {
 	case restore.takesOver && restore.source.Span != nil:
 		return newInputError("--take-over cannot be combined with a span")
+	case restore.isDrill && (restore.takesOver || restore.isLive):
+		return newInputError("--drill cannot be combined with --take-over or --live")
+	case restore.fencesRunningWriter && !restore.takesOver:
+		return newInputError("--fence-running-writer needs --take-over")
+	case !restore.takesOver && !restore.isDrill && restore.source.Span == nil:
+		return newInputError("pass --take-over if this cluster replaces the one that wrote the repository, or --drill to only read it; " +
+			"the purges of a drill do not apply to later restores")
 	case restore.isLive:
 		return restore.restoreLive(ctx, cluster)
 	case restore.allowsLostDeletes:
@@ -71,9 +84,7 @@ func callRepository[Request, Response any](ctx context.Context, app *app, method
 func (restore *restoreCommand) confirmPlan(planned *pb.Restore, question string) error {
 	restore.source.Timestamp = planned.Source.Timestamp
 	writer := newTableWriter(restore.stderr)
-	if !restore.isConfirmed || restore.isLive {
-		restore.printPlan(writer, planned)
-	}
+	restore.printPlan(writer, planned)
 	err := writer.Flush()
 	if err != nil || restore.isConfirmed {
 		return err
@@ -90,19 +101,31 @@ func (restore *restoreCommand) printPlan(writer io.Writer, planned *pb.Restore) 
 		printRow(writer, "Undone:", purgeID)
 	}
 	restore.printStaleSpans(writer, planned.StaleSpans)
+	for _, hold := range planned.ShortenedHolds {
+		printRow(writer, "Shortened hold:", fmt.Sprintf("%q starts at %s, because the bases of this time lack its earlier history",
+			hold.Name, formatTimestamp(hold.Timestamp)))
+	}
+	if omittedCount := int(planned.ShortenedHoldCount) - len(planned.ShortenedHolds); omittedCount > 0 {
+		printRow(writer, "Shortened hold:", fmt.Sprintf("and %d others", omittedCount))
+	}
 	printPartialBatches(writer, planned)
 }
 
 func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *client.Client) error {
-	request := &pb.RestoreClusterRequest{Source: &restore.source, TakeOver: restore.takesOver, IsDryRun: true}
+	request := &pb.RestoreClusterRequest{
+		Source: &restore.source, TakeOver: restore.takesOver, IsDryRun: true, ObservesWriter: restore.takesOver && !restore.fencesRunningWriter,
+	}
 	planned, err := callRepository(ctx, restore.app, cluster.RestoreCluster, request)
-	if err == nil && restore.takesOver {
+	if planned.GetIsWriterRunning() {
+		return newInputError("the cluster that writes %s is still running, so nothing was changed; stop it first, use --drill, "+
+			"or pass --fence-running-writer to end its backups for good", planned.Source.Url)
+	} else if err == nil && restore.takesOver {
 		err = restore.confirmPlan(planned, "Restore this, and stop the backups of the repository's writer for good?")
 	} else if err == nil {
-		err = restore.confirmPlan(planned, "Restore this into the cluster?")
+		err = restore.confirmPlan(planned, "Restore this into the cluster, whose writes and purges the repository will not get?")
 	}
 	if err == nil {
-		request.IsDryRun = false
+		request.IsDryRun, request.ObservesWriter = false, false
 		_, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
 	}
 	if err != nil {
@@ -114,11 +137,17 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_COMPLETE || status.Restore.GetHasFailed()
 	})
 	switch result := status.GetRestore(); {
-	case err != nil:
+	case err != nil && ctx.Err() != nil:
 		return err
+	case errors.Is(err, client.ErrPermissionDenied):
+		return newExitError(exitOutcomeUnknown, "the restore has started, and the backup's roles may have replaced the cluster's; "+
+			"follow it with 'tidemark status' as one of their users: %v", err)
+	case err != nil:
+		return newExitError(exitOutcomeUnknown, "the restore has started, and continues without this command: %v", err)
+	case result.HasFailed && result.TakeOver:
+		return newExitError(exitOutcomeUnknown, "%s; the repository's writer may be fenced: %s", restoreFailureMessage, result.Error)
 	case result.HasFailed:
-		return newInputError("the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, "+
-			"or use a new cluster: %s", result.Error)
+		return newInputError("%s: %s", restoreFailureMessage, result.Error)
 	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
 		return newInputError("the restore has written nothing: %s", result.Error)
 	}

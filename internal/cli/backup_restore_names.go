@@ -7,7 +7,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-const restoreNextStep = "repeat the later purges with their first --cutoff, and run 'tidemark recover finish'"
+const restoreNextStep = "repeat the later purges with their first --cutoff, check 'tidemark retention list', and run 'tidemark recover finish'"
 
 // printPartialBatches lists the later batches of which a restore applies only the deletes.
 func printPartialBatches(writer io.Writer, planned *pb.Restore) {

@@ -152,7 +152,7 @@ func TestS3RepositorySurvivesErrorsAndRestartsOfItsServer(t *testing.T) {
 	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "create", "s3://"+s3Bucket+"?endpoint="+endpoint).stderr,
 		"not empty")
 	requireInvalidLocation(target, "s3://missing?endpoint=http://"+server.address, "bucket does not exist")
-	runWithRestart(target, "backup", "restore", location, "--take-over", "--yes", "--timeout", "3m")
+	runWithRestart(target, "backup", "restore", location, "--take-over", "--fence-running-writer", "--yes", "--timeout", "3m")
 	require.Equal(t, source.exportLines("--all"), target.exportLines("--all"))
 	source.requireExit(exitCheckFailed, "purge", "wait", source.runPurge("--prefix", "a/").PurgeID, "--timeout", "3m")
 

@@ -68,7 +68,7 @@ func TestClusterThatIsDestroyedUnderLoadIsRestoredExactly(t *testing.T) {
 	stopLoad()
 
 	restores, targets := []*pb.Restore{}, []*local.Cluster{}
-	for _, flags := range [][]string{{"--at", fmt.Sprint(uint64(middle.CommitTimestamp))}, {"--take-over"}} {
+	for _, flags := range [][]string{{"--drill", "--at", fmt.Sprint(uint64(middle.CommitTimestamp))}, {"--take-over"}} {
 		target := localtest.StartCluster(t, local.Options{NodeCount: 1})
 		restore := runProto(newCommandRunner(t, target), new(pb.Restore), append([]string{"backup", "restore", url, "--yes"}, flags...)...)
 		restores, targets = append(restores, restore), append(targets, target)

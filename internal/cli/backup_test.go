@@ -86,15 +86,15 @@ func TestRestoreHasTheBackupWithoutLaterPurges(t *testing.T) {
 			require.Regexp(collect, expected, string(body))
 		}, time.Minute, 100*time.Millisecond)
 	}
-	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, "needs a new cluster")
+	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "restore", url, "--drill", "--yes").stderr, "needs a new cluster")
 	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "create", "file://"+t.TempDir()).stderr, "one repository")
 
 	options := local.Options{Directory: t.TempDir(), NodeCount: 3, Settings: quickErasureSettings}
 	target := newCommandRunner(t, localtest.StartCluster(t, options))
 	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "create", url).stderr, "belongs to cluster")
-	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--take-over").stderr,
+	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--take-over", "--fence-running-writer").stderr,
 		fmt.Sprint(backup.Periods[0].EndTimestamp)) // It asks.
-	restore := runProto(target, new(pb.Restore), "backup", "restore", url, "--take-over", "--yes")
+	restore := runProto(target, new(pb.Restore), "backup", "restore", url, "--take-over", "--fence-running-writer", "--yes")
 	require.GreaterOrEqual(t, restore.LedgerTimestamp, receipt.CommitTimestamp)
 	require.Empty(t, listFilesWith(t, options.Directory, secret))
 	require.Contains(t, target.requireExit(exitSuccess, "scan", "--prefix", "kept/").stdout, "kept/1")
@@ -135,7 +135,7 @@ func TestRestoredRowsAppearInAScanThatTheEmptyClusterRepeated(t *testing.T) {
 	for range 3 { // A repeated scan is cached.
 		target.requireExit(exitSuccess, "scan", "--prefix", "kept/")
 	}
-	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
+	target.requireExit(exitSuccess, "backup", "restore", url, "--drill", "--yes")
 	require.Contains(t, target.requireExit(exitSuccess, "scan", "--prefix", "kept/").stdout, "kept/1")
 }
 
@@ -192,14 +192,14 @@ func TestDamagedFileIsNamedAndNoPartialRestoreServes(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
 		require.Contains(t, target.exportLines("--all"), `"row_count":0`)
 		require.Contains(t, source.requireExit(exitInvalidInput, "backup", "verify", url).stderr, name)
-		require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, name)
+		require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--drill", "--yes").stderr, name)
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
 	require.Contains(t, target.requireExit(exitUnavailable, "get", "a", "--timeout", "10s").stderr, "until the restore is complete")
 	target.waitForOutput("status", "is restored: stopped")
 	require.Regexp(t, "(?s)^UNAVAILABLE.*closed until the restore", target.requireExit(exitUnavailable, "status", "--check").stdout)
 	require.NotEqual(t, exitSuccess, target.runWithInput("", "put", "b", "value", "--timeout", "1s").exitCode)
-	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
+	target.requireExit(exitSuccess, "backup", "restore", url, "--drill", "--yes")
 	require.Equal(t, source.exportLines("--start", "a", "--end", "b"), target.exportLines("--start", "a", "--end", "b"))
 }
 
@@ -214,7 +214,7 @@ func TestOnlyAnAdministratorReachesARepository(t *testing.T) {
 		cluster.requireExit(exitPermissionDenied, append(arguments, "scraper")...)
 		cluster.requireExit(exitSuccess, append(arguments, "app")...)
 	}
-	cluster.requireExit(exitPermissionDenied, "backup", "restore", url, "--yes", "--user", "scraper")
+	cluster.requireExit(exitPermissionDenied, "backup", "restore", url, "--drill", "--yes", "--user", "scraper")
 }
 
 func TestRefusedLiveRestoreUndoesNoPurge(t *testing.T) {
@@ -247,5 +247,5 @@ func TestMissingNewestChangeFilesAreReported(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "changes")))
 	require.Contains(t, source.requireExit(exitInvalidInput, "backup", "verify", url).stderr, "change files are missing")
 	target := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
-	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--yes").stderr, "change files are missing")
+	require.Contains(t, target.requireExit(exitInvalidInput, "backup", "restore", url, "--drill", "--yes").stderr, "change files are missing")
 }

@@ -99,7 +99,8 @@ list_values # prints first,second`)
 func TestProcedureRestoresATenantAndACluster(t *testing.T) {
 	t.Parallel()
 	target := localtest.StartCluster(t, local.Options{NodeCount: 1})
-	replacer := strings.NewReplacer("s3://backups/chat", "file://"+t.TempDir(), "2027-01-09T14:00:00Z", "$backup_time")
+	replacer := strings.NewReplacer("s3://backups/chat", "file://"+t.TempDir(), "2027-01-09T14:00:00Z", "$backup_time",
+		"--take-over", "--take-over --fence-running-writer")
 	runProcedure(t, nil, replacer.Replace(`
 tidemark put acme/1 kept && tidemark put beta/1 offboarded`+readProcedure(t, "backups.md", "Backups")[0]+`
 backup_time=$(tidemark put acme/2 last --output json | jq -r .commit_timestamp)

@@ -44,7 +44,8 @@ const finishStatement = `By finishing the recovery, you state that:
      Otherwise its purge can be reported as erased while the restored rows exist.`
 
 const restoreFinishStatement = `The cluster was restored. By finishing, you state that each named purge that was interrupted, or that the
-ledger lacks, was rerun with its first cutoff, or will never be rerun. An unknown name then takes a new cutoff.`
+ledger lacks, was rerun with its first cutoff, or will never be rerun. An unknown name then takes a new cutoff.
+You also state that 'tidemark retention list' has the last changes of the policies, which then remove rows again.`
 
 const (
 	// nodeStartTimeout bounds the whole command's wait for nodes that read their files.

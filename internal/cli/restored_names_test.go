@@ -28,7 +28,7 @@ func TestRestoreListsPartialBatchesAndRefusesNewNamesUntilItIsFinished(t *testin
 	batch := runJSON[purgeRecord](source, "purge", "wait", "replace", "--timeout", "2m")
 
 	target := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
-	require.Regexp(t, "Partial batch: +"+batch.PurgeID, target.requireExit(exitSuccess, "backup", "restore", url, "--yes").stdout)
+	require.Regexp(t, "Partial batch: +"+batch.PurgeID, target.requireExit(exitSuccess, "backup", "restore", url, "--drill", "--yes").stdout)
 	require.Contains(t, target.requireExit(exitInvalidInput, "batch", path, "--name", "replace").stderr, "its puts may be lost")
 	purge := []string{"delete-range", "--prefix", "acme/", "--name", "new", "--yes"}
 	require.Contains(t, target.requireExit(exitInvalidInput, purge...).stderr, "tidemark recover finish")
@@ -89,7 +89,7 @@ func TestMetricOfARestoredClusterCountsAGivenUpPurge(t *testing.T) {
 
 	restored := localtest.StartCluster(t, local.Options{NodeCount: 1, Settings: quickErasureSettings})
 	target := newCommandRunner(t, restored)
-	target.requireExit(exitSuccess, "backup", "restore", url, "--yes")
+	target.requireExit(exitSuccess, "backup", "restore", url, "--drill", "--yes")
 	target.requireExit(exitSuccess, "purge", "wait", target.runPurge("--prefix", "later/").PurgeID, "--timeout", "2m")
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		report := fetchErasureReport(collect, restored.Nodes[0])

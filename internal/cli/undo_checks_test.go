@@ -126,9 +126,10 @@ func TestRestoreReturnsOnlyTheRowsOfThePurgesThatItNames(t *testing.T) {
 	require.Contains(t, source.requireExit(exitSuccess, "import", export).stderr, offboarding.PurgeID)
 
 	target, _ := startSingleNode(t, local.Options{})
-	require.Contains(t, target.requireExit(exitInvalidInput, restore...).stderr, offboarding.PurgeID)
-	require.Contains(t, target.requireExit(exitInvalidInput, append(restore, "--apply-undone", "--undo", policy.PurgeID)...).stderr, policy.PolicyID)
-	target.requireExit(exitSuccess, append(restore, "--apply-undone", "--undo", policy.PolicyID)...)
+	require.Contains(t, target.requireExit(exitInvalidInput, append(restore, "--drill")...).stderr, offboarding.PurgeID)
+	require.Contains(t, target.requireExit(exitInvalidInput, append(restore, "--drill", "--apply-undone", "--undo", policy.PurgeID)...).stderr,
+		policy.PolicyID)
+	target.requireExit(exitSuccess, append(restore, "--drill", "--apply-undone", "--undo", policy.PolicyID)...)
 	require.Equal(t, []string{"policy/1=value"}, target.readRows("scan", "--all"))
 	require.Equal(t, "forever", listPolicyRecords(target)[0].Keep)
 
@@ -148,7 +149,7 @@ func TestLiveUndoInARestoredClusterAsksTheShardsForTheirHistory(t *testing.T) {
 		return runJSON[purgeRecord](source, "purge", "status", purge.PurgeID).LedgerState == "recorded"
 	})
 	target, _ := startSingleNode(t, local.Options{})
-	target.requireExit(exitSuccess, "backup", "restore", url, "--take-over", "--yes")
+	target.requireExit(exitSuccess, "backup", "restore", url, "--take-over", "--fence-running-writer", "--yes")
 	arguments := []string{"backup", "restore", url, "--live", "--prefix", "acme/", "--at", fmt.Sprint(base), "--undo", "offboard", "--yes"}
 	require.Contains(t, target.requireNoUndo("acme/", exitInvalidInput, arguments...).stderr, "--allow-lost-deletes")
 	target.requireExit(exitSuccess, append(arguments, "--allow-lost-deletes")...)

@@ -64,6 +64,7 @@ type Service struct {
 	Enforcer  *retention.Enforcer
 	names     *named.Service
 	options   Options
+	backups   Backups
 	// settings is immutable, and has its defaults filled in.
 	settings *pb.PurgeSettings
 }
@@ -90,7 +91,7 @@ func New(options Options) *Service {
 	}
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
-		Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: options.Directory.IsRecoveryUnfinished,
+		Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: service.mayHaveLostPolicies,
 	})
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,
@@ -120,7 +121,14 @@ type Backups interface {
 func (service *Service) SetBackups(backups Backups) {
 	service.Receipts.SetBackups(backups)
 	service.names.SetBackups(backups)
+	service.backups = backups
 	service.Holds.CheckChange = backups.CheckNoRestore
+}
+
+// mayHaveLostPolicies reports whether the operator has yet to finish a recovery or a restore. Each can lose an exemption.
+func (service *Service) mayHaveLostPolicies() bool {
+	backups := service.backups
+	return service.options.Directory.IsRecoveryUnfinished() || backups != nil && (backups.CheckNoRestore() != nil || backups.MayHaveLostNames())
 }
 
 // GetStats returns the current counters.

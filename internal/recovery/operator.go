@@ -200,7 +200,7 @@ func listAddresses(reports []*Report) (addresses []string) {
 // FoundSuccessor freezes the nodes of survey, whose preview the operator has confirmed, and moves them to a cluster with successorID.
 // After an error they may be frozen until another run, or CancelRecovery.
 func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*Plan, error) {
-	_, err := operator.readBackupTimestamp(survey.Reports) // An unreachable repository should freeze no node.
+	_, err := operator.readRepository(survey.Reports) // An unreachable repository should freeze no node.
 	if err != nil {
 		return nil, err
 	}

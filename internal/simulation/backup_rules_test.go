@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -35,4 +36,65 @@ func TestLedgerOmitsASealThatExistedOnlyBetweenTwoSurveys(t *testing.T) {
 		require.Empty(t, rules.Seals)
 		require.Len(t, rules.Policies, 1)
 	}
+}
+
+func (cluster *backupCluster) listLedgerKeepSeconds() (keepSeconds []uint64) {
+	for _, policy := range cluster.readRepository(cluster.store.Files).ListRules(keyspan.Span{}).Policies {
+		keepSeconds = append(keepSeconds, policy.KeepSeconds)
+	}
+	return keepSeconds
+}
+
+func TestLedgerHasNoPolicyWithoutItsExemptionInAnUnavailableShard(t *testing.T) {
+	source := startSource(t)
+	source.createBackup()
+	source.failFiles("")
+	source.setRetention(8, 9, 0)
+	source.setRetention(1, 10, time.Hour)
+	source.setRetention(2, 3, time.Minute)
+	source.dropShardMessages(firstShard + 1)
+	source.runFor(2 * time.Second)
+	source.store.InjectError = nil
+	source.runFor(3 * time.Second)
+	require.Equal(t, []uint64{60}, source.listLedgerKeepSeconds())
+	source.world.SetFilter(nil)
+	source.runFor(5 * time.Second)
+	require.Equal(t, []uint64{3600, 60, 0}, source.listLedgerKeepSeconds())
+}
+
+func TestRestoreOfASpanHasNoPolicyOutsideIt(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySource(t)
+	source.setRetention(8, 9, 0)
+	source.setRetention(0, 10, time.Hour)
+	source.setRetention(1, 5, 20*time.Second)
+	source.waitForAllWrites()
+	target := source.startNextCluster()
+	target.history.retention.changes = []*retentionChange{{span: makeKeySpan(2, 4).GetKeySpan(), keep: 20 * time.Second}}
+	target.completeRestore(&pb.RestoreSource{Span: makeKeySpan(2, 4)}, false)
+	target.finishRestore()
+	target.putKeys(1, 2, 4)
+	target.runFor(50 * time.Second)
+	require.Len(t, target.scanAllRows(), 2)
+}
+
+func TestRestoreWithAnOldLedgerIsRefusedOrRunsNoPolicyUntilItIsFinished(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySource(t)
+	source.setRetention(0, 10, 20*time.Second)
+	source.waitForAllWrites()
+	source.failFiles("segments/")
+	source.setRetention(1, 2, 0)
+	source.runFor(40 * time.Second)
+	target := source.startNextCluster()
+	target.history.retention.changes = source.history.retention.changes[:1:1]
+	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "the ledger only")
+	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+	target.putKeys(3)
+	target.runFor(50 * time.Second)
+	require.Len(t, target.scanAllRows(), 2)
+	target.setRetention(1, 2, 0)
+	target.finishRestore()
+	target.runFor(20 * time.Second)
+	require.Equal(t, source.scanAllRows(), target.scanAllRows())
 }

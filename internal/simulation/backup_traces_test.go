@@ -414,7 +414,8 @@ func TestOnlyATakeOverWritesToTheRepositoryAndStartsANewBase(t *testing.T) {
 	require.Equal(t, version, target.readRow(0))
 	_, refusal := target.scanRows(keyspan.Span{}, version) // It cannot know what its source has served.
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, refusal.GetCode())
-	target.waitForBackupStatus(func(status *pb.BackupStatus) bool { return len(status.Repository.Periods) == 2 })
+	status := target.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.BaseTimestamp > base })
+	require.Len(t, status.Repository.Periods, 3, "expected the first base, the restored rows and the new base")
 }
 
 func TestUndoLoadsNoRowBeforeTheLedgerHasItsMark(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	Backups Gate = 3
 	// BackupFileCutoff makes a repository's ledger record through which timestamp its files have expired.
 	BackupFileCutoff Gate = 4
+	// BackupTakeOvers records take-overs and append tokens in a repository, and the plan of a restore and the repository of a recovery in the cluster.
+	BackupTakeOvers Gate = 4
 	// RemovedBounds makes the erasure of a purge wait for the shard bounds inside it.
 	RemovedBounds Gate = 3
 	// ChangeFeeds lets a node poll its peers for the changes of their shards.
@@ -78,6 +80,8 @@ var GatedFields = map[string]Gate{
 	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,
 	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
+
+	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
 
 	"tidemark.shard.v1.Metadata.highest_loaded_origin": LoadedOrigins,
 	"tidemark.v1.CommitPlan.key_cutoff":                NameCutoffs,

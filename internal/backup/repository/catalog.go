@@ -167,6 +167,7 @@ func (ledger *Ledger) applyExpiries(expiries []*backuppb.StreamExpiry) {
 	catalog.ChangeStreams = slices.DeleteFunc(catalog.ChangeStreams, func(stream *backuppb.ChangeStream) bool {
 		return expiriesByStream[stream.Name].GetSequence() >= stream.LastSequence
 	})
+	removeExpiredTakeOvers(catalog)
 }
 
 // GetHighestTimestamp returns a timestamp at or above all in the ledger and the published files.
@@ -174,6 +175,9 @@ func (ledger *Ledger) GetHighestTimestamp() hlc.Timestamp {
 	highest := max(ledger.State.Summary.HighestTimestamp, ledger.State.Summary.LedgerTimestamp)
 	for _, run := range ledger.State.Catalog.Runs {
 		highest = max(highest, run.EndTimestamp)
+	}
+	for _, takeOver := range ledger.State.Catalog.TakeOvers {
+		highest = max(highest, takeOver.PreviousEndTimestamp, takeOver.Restored.GetRowsTimestamp())
 	}
 	return hlc.Timestamp(highest)
 }

@@ -22,6 +22,9 @@ const (
 // readChanges adds the records of run that follow the base, up to the part's timestamp.
 func (reader *RowReader) readChanges(run *backuppb.Run) error {
 	reached, end := max(run.StartTimestamp, reader.Part.Base.EndTimestamp), min(run.EndTimestamp, reader.Part.Timestamp)
+	if rollback := FindRollback(reader.Part, end); rollback != nil {
+		end = rollback.StartTimestamp
+	}
 	names, err := reader.repository.findChangeFiles(run, reached)
 	for batch := range slices.Chunk(names, changeBatchLength) {
 		if err != nil || reached >= end {
@@ -89,6 +92,7 @@ func (repository *Repository) readRunPieces(run *backuppb.Run, name FileName) (p
 func (reader *RowReader) addChange(record *rowblock.Record) {
 	switch {
 	case record.Commit <= hlc.Timestamp(reader.Part.Base.EndTimestamp) || record.Commit > hlc.Timestamp(reader.Part.Timestamp):
+	case FindRollback(reader.Part, uint64(record.Commit)) != nil:
 	case record.Kind == rowblock.RangeDelete:
 		reader.addRangeDelete(record)
 	case reader.Span.ContainsKey(record.Key):

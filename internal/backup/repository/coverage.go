@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -13,20 +14,24 @@ import (
 // Region is a span whose keys are in the same runs.
 type Region struct {
 	Span keyspan.Span
-	// Periods has one element for each base, oldest first.
+	// Periods has one element for each base, and for each restore that has taken over, oldest first.
 	Periods []Period
 	// changes are ordered by their start timestamps.
 	changes []*backuppb.Run
 }
 
-// Period says that a region is covered from the end of Base through EndTimestamp.
+// Period says that a region is covered from StartTimestamp through EndTimestamp, by a start state and the changes of one writer.
 type Period struct {
-	Base         *backuppb.Run
-	EndTimestamp uint64
+	// Base is the start state, unless that is restored. It is then the base from which the restore began.
+	Base                                   *backuppb.Run
+	WriterID, StartTimestamp, EndTimestamp uint64
+	// If the start state is restored, it is that of previous at the start of rollback, less the purges in rollback.
+	previous *Period
+	rollback *backuppb.Rollback
 }
 
-// GetWriterID returns the cluster that wrote the period's files.
-func (period Period) GetWriterID() uint64 { return Stream(period.Base.Stream).GetWriterID() }
+// IsRestored reports whether the period's writer has not written Base.
+func (period Period) IsRestored() bool { return period.previous != nil }
 
 // ListRegions yields the regions that divide span, in key order.
 func ListRegions(catalog *backuppb.Catalog, span keyspan.Span) iter.Seq[*Region] {
@@ -34,6 +39,7 @@ func ListRegions(catalog *backuppb.Catalog, span keyspan.Span) iter.Seq[*Region]
 		waiting := slices.DeleteFunc(slices.Clone(catalog.Runs), func(run *backuppb.Run) bool { return !run.Span.GetKeySpan().Overlaps(span) })
 		slices.SortStableFunc(waiting, func(left, right *backuppb.Run) int { return bytes.Compare(left.Span.GetStart(), right.Span.GetStart()) })
 		var active []*backuppb.Run
+		terms := listTerms(catalog)
 		for start := span.Start; ; {
 			active = slices.DeleteFunc(active, func(run *backuppb.Run) bool { return !run.Span.GetKeySpan().EndsAfter(start) })
 			for len(waiting) > 0 && bytes.Compare(waiting[0].Span.GetStart(), start) <= 0 {
@@ -43,7 +49,7 @@ func ListRegions(catalog *backuppb.Catalog, span keyspan.Span) iter.Seq[*Region]
 			if len(waiting) > 0 {
 				region.Span.End = waiting[0].Span.Start
 			}
-			region.addRuns(active)
+			region.addRuns(active, terms)
 			start = region.Span.End
 			if !yield(region) || bytes.Equal(start, span.End) {
 				return
@@ -53,30 +59,58 @@ func ListRegions(catalog *backuppb.Catalog, span keyspan.Span) iter.Seq[*Region]
 }
 
 // addRuns reorders runs, and ends the region with the first of them.
-func (region *Region) addRuns(runs []*backuppb.Run) {
+func (region *Region) addRuns(runs []*backuppb.Run, terms terms) {
 	slices.SortStableFunc(runs, func(left, right *backuppb.Run) int { return cmp.Compare(left.StartTimestamp, right.StartTimestamp) })
+	var bases []*backuppb.Run
 	for _, run := range runs {
 		region.Span = region.Span.Intersect(run.Span.GetKeySpan())
 		if Stream(run.Stream).IsBase() {
-			region.Periods = append(region.Periods, Period{run, run.EndTimestamp})
+			bases = append(bases, run)
 		} else {
 			region.changes = append(region.changes, run)
 		}
 	}
-	slices.SortStableFunc(region.Periods, func(left, right Period) int { return cmp.Compare(left.EndTimestamp, right.EndTimestamp) })
-	for index, period := range region.Periods {
-		for run := range region.ListChanges(period.Base) {
-			region.Periods[index].EndTimestamp = run.EndTimestamp
+	slices.SortStableFunc(bases, func(left, right *backuppb.Run) int { return cmp.Compare(left.EndTimestamp, right.EndTimestamp) })
+	for _, term := range terms {
+		if restored := term.takeOver.GetRestored(); restored != nil {
+			region.addRestoredPeriod(restored, term, terms)
+		}
+		for _, base := range bases {
+			if Stream(base.Stream).GetWriterID() == term.writerID {
+				region.addPeriod(Period{Base: base, StartTimestamp: base.EndTimestamp}, term)
+			}
 		}
 	}
 }
 
-// ListChanges yields runs of the writer of base that continue it without a gap. They may overlap in time.
-func (region *Region) ListChanges(base *backuppb.Run) iter.Seq[*backuppb.Run] {
+// addRestoredPeriod adds nothing once the files of the restored time have expired. It ends the region with the keys that have that time.
+func (region *Region) addRestoredPeriod(restored *backuppb.RestoredState, term term, terms terms) {
+	var timestamp uint64
+	region.Span, timestamp = findFirstTime(region.Span, restored.Timestamp, restored.StaleSpans)
+	if previous, isFound := region.FindPeriod(terms.findWriter(timestamp), timestamp); isFound && previous.EndTimestamp >= timestamp {
+		rollback := &backuppb.Rollback{StartTimestamp: timestamp, EndTimestamp: restored.RowsTimestamp, UndonePurges: restored.UndonePurges}
+		region.addPeriod(Period{Base: previous.Base, StartTimestamp: restored.RowsTimestamp, previous: &previous, rollback: rollback}, term)
+	}
+}
+
+// addPeriod continues period as far as the changes of term reach.
+func (region *Region) addPeriod(period Period, term term) {
+	period.WriterID, period.EndTimestamp = term.writerID, period.StartTimestamp
+	for run := range region.listChanges(period) {
+		period.EndTimestamp = run.EndTimestamp
+	}
+	period.EndTimestamp = min(period.EndTimestamp, term.end)
+	if period.StartTimestamp <= period.EndTimestamp {
+		region.Periods = append(region.Periods, period)
+	}
+}
+
+// listChanges yields runs of the period's writer that continue its start without a gap. They may overlap in time.
+func (region *Region) listChanges(period Period) iter.Seq[*backuppb.Run] {
 	return func(yield func(*backuppb.Run) bool) {
-		reached, writerID := base.EndTimestamp, Stream(base.Stream).GetWriterID()
+		reached := period.StartTimestamp
 		for _, run := range region.changes {
-			if run.StartTimestamp <= reached && reached < run.EndTimestamp && Stream(run.Stream).GetWriterID() == writerID {
+			if run.StartTimestamp <= reached && reached < run.EndTimestamp && Stream(run.Stream).GetWriterID() == period.WriterID {
 				reached = run.EndTimestamp
 				if !yield(run) {
 					return
@@ -86,10 +120,28 @@ func (region *Region) ListChanges(base *backuppb.Run) iter.Seq[*backuppb.Run] {
 	}
 }
 
+// makePart returns the files for the keys span of the region, at a timestamp that period covers.
+func (region *Region) makePart(span keyspan.Span, period Period, timestamp uint64) *backuppb.RestorePart {
+	part := &backuppb.RestorePart{Span: pb.NewSpan(span), Base: period.Base}
+	if period.IsRestored() {
+		part = region.makePart(span, *period.previous, period.rollback.StartTimestamp)
+		part.Rollbacks = append(part.Rollbacks, period.rollback)
+	}
+	part.Timestamp = timestamp
+	covered := period.StartTimestamp
+	for run := range region.listChanges(period) {
+		if covered < timestamp {
+			part.Changes = append(part.Changes, run)
+		}
+		covered = run.EndTimestamp
+	}
+	return part
+}
+
 // FindPeriod returns the writer's period that covers timestamp or else the newest earlier time, with its newest base.
 func (region *Region) FindPeriod(writerID, timestamp uint64) (_ Period, isFound bool) {
 	for _, period := range slices.Backward(region.Periods) {
-		if period.Base.EndTimestamp <= timestamp && period.GetWriterID() == writerID {
+		if period.StartTimestamp <= timestamp && period.WriterID == writerID {
 			return period, true
 		}
 	}

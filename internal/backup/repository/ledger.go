@@ -76,6 +76,15 @@ func (repository *Repository) attemptLoad() (*Ledger, error) {
 	return ledger, readError
 }
 
+// ReadHeadSequence returns a lower bound of the ledger's last sequence.
+func (repository *Repository) ReadHeadSequence() (uint64, error) {
+	head := new(backuppb.Head)
+	if err := repository.readMessage(headName, head); !errors.Is(err, fs.ErrNotExist) {
+		return head.Sequence, err
+	}
+	return 0, nil
+}
+
 func (repository *Repository) findCheckpoint() (sequence uint64, _ error) {
 	names, err := repository.store.ListDirectory(checkpointDirectory, "", objectstore.Unlimited)
 	for _, name := range names {
@@ -96,6 +105,11 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 			ledger.expiredStreamTimestamp = findExpiredStreamTimestamp(ledger.State.Catalog)
 		}
 	}
+	return ledger.readSegmentsThrough(minSequence, func(*backuppb.Segment) {})
+}
+
+// readSegmentsThrough applies the next segments until one above minSequence is missing, and passes each to visit.
+func (ledger *Ledger) readSegmentsThrough(minSequence uint64, visit func(*backuppb.Segment)) error {
 	for {
 		segment := new(backuppb.Segment)
 		err := ledger.readMessage(path.Join(segmentDirectory, formatSequence(ledger.State.Sequence+1)), segment)
@@ -105,6 +119,7 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 			return err
 		}
 		ledger.applySegment(segment)
+		visit(segment)
 	}
 }
 

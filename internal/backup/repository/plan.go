@@ -2,7 +2,6 @@ package repository
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,20 +23,23 @@ type Coverage struct {
 	Highest uint64
 	// ChangeEnd is the highest timestamp of a change file, even one that continues no base.
 	ChangeEnd uint64
+	// highestStart is the highest start of a part's last period.
+	highestStart uint64
 }
 
 // ComputeCoverage returns the coverage of span.
 func ComputeCoverage(catalog *backuppb.Catalog, span keyspan.Span) (coverage Coverage) {
 	for region := range ListRegions(catalog, span) {
-		periods, end := region.mergePeriods(), uint64(0)
+		periods, start, end := region.mergePeriods(), uint64(0), uint64(0)
 		for _, period := range periods {
-			end = max(end, period.EndTimestamp)
+			start, end = period.StartTimestamp, max(end, period.EndTimestamp)
 		}
 		if coverage.Ends != nil {
 			periods = intersectPeriods(coverage.Periods, periods)
 		}
 		coverage = Coverage{
 			periods, appendStaleSpan(coverage.Ends, region.Span, end), max(coverage.Highest, end), max(coverage.ChangeEnd, region.GetChangeEnd()),
+			max(coverage.highestStart, start),
 		}
 	}
 	return coverage
@@ -58,8 +60,8 @@ func appendStaleSpan(spans []*pb.StaleSpan, span keyspan.Span, timestamp uint64)
 func (region *Region) mergePeriods() (merged []*pb.RestorablePeriod) {
 	var last *pb.RestorablePeriod
 	for _, period := range region.Periods {
-		if last.GetWriterClusterId() != period.GetWriterID() || last.GetEndTimestamp() < period.Base.EndTimestamp {
-			last = &pb.RestorablePeriod{WriterClusterId: period.GetWriterID(), StartTimestamp: period.Base.EndTimestamp}
+		if last.GetWriterClusterId() != period.WriterID || last.GetEndTimestamp() < period.StartTimestamp {
+			last = &pb.RestorablePeriod{WriterClusterId: period.WriterID, StartTimestamp: period.StartTimestamp}
 			merged = append(merged, last)
 		}
 		last.EndTimestamp = max(last.EndTimestamp, period.EndTimestamp)
@@ -83,8 +85,9 @@ func intersectPeriods(left, right []*pb.RestorablePeriod) (common []*pb.Restorab
 	return common
 }
 
-// Plan lists the files of one writer that a restore reads.
+// Plan lists the files that a restore reads.
 type Plan struct {
+	// WriterID is the cluster to which Timestamp belongs.
 	WriterID, Timestamp uint64
 	// Parts divide the restored span, in key order.
 	Parts      []*backuppb.RestorePart
@@ -95,8 +98,8 @@ func formatTimestamp(timestamp uint64) string {
 	return hlc.Timestamp(timestamp).ToTime().UTC().Format(time.RFC3339Nano)
 }
 
-// MakePlan selects the files for source, or explains why the catalog does not cover it.
-func MakePlan(catalog *backuppb.Catalog, source *pb.RestoreSource) (plan *Plan, failure *pb.Error) {
+// MakePlan selects the files for source, or explains why the catalog does not cover it. Ledger.CheckDefaultPlan checks a time that it chooses.
+func MakePlan(catalog *backuppb.Catalog, source *pb.RestoreSource) (_ *Plan, failure *pb.Error) {
 	span, timestamp := source.Span.GetKeySpan(), source.Timestamp
 	if timestamp == 0 {
 		timestamp, failure = selectTimestamp(ComputeCoverage(catalog, span), source.AllowStale)
@@ -104,24 +107,27 @@ func MakePlan(catalog *backuppb.Catalog, source *pb.RestoreSource) (plan *Plan, 
 			return nil, failure
 		}
 	}
-	for _, writerID := range listWriters(catalog, timestamp) {
-		plan, writerFailure := MakeWriterPlan(catalog, span, writerID, timestamp, source.AllowStale)
-		if writerFailure == nil {
-			return plan, nil
-		}
-		failure = cmp.Or(failure, writerFailure)
-	}
-	return nil, cmp.Or(failure, pb.NewInvalidError("the repository has no base at or before %s", formatTimestamp(timestamp)))
+	return makePlan(catalog, span, timestamp, nil, source.AllowStale)
+}
+
+// RepeatPlan returns the plan that had timestamp and staleSpans, even if the catalog has more coverage by now.
+func RepeatPlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, staleSpans []*pb.StaleSpan) (*Plan, *pb.Error) {
+	return makePlan(catalog, span, timestamp, staleSpans, false)
 }
 
 func selectTimestamp(coverage Coverage, allowsStale bool) (uint64, *pb.Error) {
+	var newest uint64
+	if len(coverage.Periods) > 0 {
+		newest = coverage.Periods[len(coverage.Periods)-1].EndTimestamp
+	}
 	switch {
 	case coverage.Highest == 0:
 		return 0, pb.NewInvalidError("the repository has no base")
-	case allowsStale || len(coverage.Periods) == 0: // Without allowsStale, the plan then names a span that is not covered.
-		return coverage.Highest, nil
+	case newest == 0 || allowsStale && newest+uint64(MaxLag) < coverage.Highest: // Without allowsStale, the plan names a span that is not covered.
+		return coverage.findRecentCommonTime(), nil
+	case allowsStale:
+		return newest, nil
 	}
-	newest := coverage.Periods[len(coverage.Periods)-1].EndTimestamp
 	if newest+uint64(MaxLag) < coverage.Highest {
 		return 0, pb.NewInvalidError("all keys are covered through %s, but some through %s; choose a time with --at, or use --allow-stale",
 			formatTimestamp(newest), formatTimestamp(coverage.Highest))
@@ -132,44 +138,85 @@ func selectTimestamp(coverage Coverage, allowsStale bool) (uint64, *pb.Error) {
 	return newest, nil
 }
 
-// listWriters returns the clusters that have a base at or below timestamp, newest first.
-func listWriters(catalog *backuppb.Catalog, timestamp uint64) (writerIDs []uint64) {
-	for _, run := range slices.Backward(catalog.Runs) {
-		if stream := Stream(run.Stream); stream.IsBase() && run.EndTimestamp <= timestamp && !slices.Contains(writerIDs, stream.GetWriterID()) {
-			writerIDs = append(writerIDs, stream.GetWriterID())
+// findRecentCommonTime returns the newest time at which all parts that are not stale are covered, so that their batches stay whole.
+// It is later only if a part would otherwise return to the period before a gap.
+func (coverage Coverage) findRecentCommonTime() uint64 {
+	lowest := coverage.Highest
+	for _, end := range coverage.Ends {
+		if end.Timestamp != 0 && end.Timestamp+uint64(MaxLag) >= coverage.Highest {
+			lowest = min(lowest, end.Timestamp)
 		}
 	}
-	return writerIDs
+	return max(lowest, coverage.highestStart)
 }
 
-// MakeWriterPlan is MakePlan for a known writer and timestamp.
-func MakeWriterPlan(catalog *backuppb.Catalog, span keyspan.Span, writerID, timestamp uint64, allowsStale bool) (*Plan, *pb.Error) {
-	plan := &Plan{WriterID: writerID, Timestamp: timestamp}
-	var part *backuppb.RestorePart
+// makePlan restores staleSpans at their own times. With allowsStale, any key may get an earlier one.
+func makePlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, staleSpans []*pb.StaleSpan, allowsStale bool) (*Plan, *pb.Error) {
+	terms := listTerms(catalog)
+	plan := &Plan{WriterID: terms.findWriter(timestamp), Timestamp: timestamp}
+	if plan.WriterID == 0 {
+		return nil, pb.NewInvalidError("the repository has no base at or before %s", formatTimestamp(timestamp))
+	}
 	for region := range ListRegions(catalog, span) {
-		period, isFound := region.FindPeriod(writerID, timestamp)
-		reached := min(period.EndTimestamp, timestamp)
-		switch {
-		case !isFound:
-			return nil, pb.NewInvalidError("the span %.200s has no base at or before %s", region.Span, formatTimestamp(timestamp))
-		case reached < timestamp && !allowsStale:
-			return nil, pb.NewInvalidError("the span %.200s is not covered at %s, but at %s; --allow-stale restores it at that time",
-				region.Span, formatTimestamp(timestamp), formatTimestamp(reached))
-		case reached < timestamp:
-			plan.StaleSpans = appendStaleSpan(plan.StaleSpans, region.Span, reached)
-		}
-		if part.GetBase() != period.Base || part.Timestamp != reached {
-			part = &backuppb.RestorePart{Span: pb.NewSpan(region.Span), Timestamp: reached, Base: period.Base}
-			plan.Parts = append(plan.Parts, part)
-		}
-		part.Span = pb.NewSpan(keyspan.Span{Start: part.Span.Start, End: region.Span.End})
-		covered := period.Base.EndTimestamp
-		for run := range region.ListChanges(period.Base) {
-			if covered < reached && !slices.Contains(part.Changes, run) {
-				part.Changes = append(part.Changes, run)
+		for remaining, isComplete := region.Span, false; !isComplete; {
+			first, requested := findFirstTime(remaining, timestamp, staleSpans)
+			part, failure := region.selectPart(first, terms.listLineage(terms.findWriter(requested)), requested, allowsStale)
+			if failure != nil {
+				return nil, failure
 			}
-			covered = run.EndTimestamp
+			plan.appendPart(part)
+			remaining.Start, isComplete = first.End, bytes.Equal(first.End, remaining.End)
 		}
 	}
 	return plan, nil
+}
+
+// selectPart uses the first writer of lineage that has a period of the region at or before timestamp.
+func (region *Region) selectPart(span keyspan.Span, lineage []uint64, timestamp uint64, allowsStale bool) (*backuppb.RestorePart, *pb.Error) {
+	for _, writerID := range lineage {
+		period, isFound := region.FindPeriod(writerID, timestamp)
+		if !isFound {
+			continue
+		} else if period.EndTimestamp < timestamp && !allowsStale {
+			return nil, pb.NewInvalidError("the span %.200s is not covered at %s, but at %s; --allow-stale restores it at that time",
+				span, formatTimestamp(timestamp), formatTimestamp(period.EndTimestamp))
+		}
+		return region.makePart(span, period, min(period.EndTimestamp, timestamp)), nil
+	}
+	return nil, pb.NewInvalidError("the span %.200s has no base of cluster %d at or before %s", span, lineage[0], formatTimestamp(timestamp))
+}
+
+// appendPart extends the last part if that has the same base and times.
+func (plan *Plan) appendPart(part *backuppb.RestorePart) {
+	if part.Timestamp < plan.Timestamp {
+		plan.StaleSpans = appendStaleSpan(plan.StaleSpans, part.Span.GetKeySpan(), part.Timestamp)
+	}
+	var last *backuppb.RestorePart
+	if len(plan.Parts) > 0 {
+		last = plan.Parts[len(plan.Parts)-1]
+	}
+	if last.GetBase() != part.Base || last.Timestamp != part.Timestamp || !slices.EqualFunc(last.Rollbacks, part.Rollbacks, hasSameTimes) {
+		plan.Parts = append(plan.Parts, part)
+		return
+	}
+	last.Span = pb.NewSpan(keyspan.Span{Start: last.Span.Start, End: part.Span.End})
+	for _, run := range part.Changes {
+		if !slices.Contains(last.Changes, run) {
+			last.Changes = append(last.Changes, run)
+		}
+	}
+}
+
+func hasSameTimes(left, right *backuppb.Rollback) bool {
+	return left.StartTimestamp == right.StartTimestamp && left.EndTimestamp == right.EndTimestamp
+}
+
+// FindRollback returns the rollback of part that has commit, or nil.
+func FindRollback(part *backuppb.RestorePart, commit uint64) *backuppb.Rollback {
+	for _, rollback := range part.Rollbacks {
+		if rollback.StartTimestamp < commit && commit <= rollback.EndTimestamp {
+			return rollback
+		}
+	}
+	return nil
 }

@@ -147,9 +147,9 @@ func TestCoverageNeedsContiguousFilesOfOneWriter(t *testing.T) {
 	writer.writeFile(names[1], upperKeys, 40, 50, nil) // An upload of the fenced cluster.
 	writer.writeChanges(allKeys, []hlc.Timestamp{35, 100})
 	writer.writeBase(lowerKeys, 90)
-	require.Equal(t, []string{"1: 20-40"}, writer.describePeriods())
+	require.Equal(t, []string{"1: 20-35"}, writer.describePeriods())
 	writer.writeBase(upperKeys, 95)
-	require.Equal(t, []string{"1: 20-40", "2: 95-100"}, writer.describePeriods())
+	require.Equal(t, []string{"1: 20-35", "2: 95-100"}, writer.describePeriods())
 }
 
 func TestDefaultTimestampIsRefusedIfASpanLags(t *testing.T) {

@@ -16,7 +16,7 @@ type RowQuery struct {
 	Part *backuppb.RestorePart
 	// HoldTimestamp is zero if the part is not held.
 	HoldTimestamp hlc.Timestamp
-	// Purges are those that commit after the part's timestamp, and are not undone.
+	// Purges are those that commit after the part's timestamp or in one of its rollbacks, and are not undone.
 	Purges []tombstone.Tombstone
 	// MaxChangeBytes limits the memory of the changes.
 	MaxChangeBytes int

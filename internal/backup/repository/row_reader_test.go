@@ -27,6 +27,10 @@ func makeRangeDelete(span keyspan.Span, cutoff, commit hlc.Timestamp) *rowblock.
 func (writer *testWriter) describeVersions(timestamp uint64, query RowQuery) (string, error) {
 	plan, failure := MakePlan(writer.State.Catalog, &pb.RestoreSource{Timestamp: timestamp})
 	require.Nil(writer, failure)
+	return writer.describePlan(plan, query)
+}
+
+func (writer *testWriter) describePlan(plan *Plan, query RowQuery) (string, error) {
 	var versions []string
 	addVersion := func(record *rowblock.Record) {
 		versions = append(versions, fmt.Sprintf("%s%s@%d", strings.Repeat("-", int(record.Kind)), record.Key, record.Commit))

@@ -3,6 +3,7 @@ package repository
 import (
 	"maps"
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
@@ -56,6 +57,55 @@ func (ledger *Ledger) ListRules(span keyspan.Span) *backuppb.SpanRules {
 		listed.Policies = append(listed.Policies, policy.ToProto())
 	}
 	return listed
+}
+
+// ClipPolicies returns the parts in span of policies, a result of ListRules. Of those that then have the same span, the innermost remains.
+func ClipPolicies(policies []*pb.RetentionPolicy, span keyspan.Span) (clipped []*pb.RetentionPolicy) {
+	var set *retentionset.Set
+	for _, policy := range policies { // An outer one precedes its inner ones.
+		next := retentionset.ConvertPolicy(policy)
+		next.Span = next.Intersect(span)
+		set = set.PutPolicy(next)
+	}
+	for policy := range set.ListPolicies(span) {
+		clipped = append(clipped, policy.ToProto())
+	}
+	return clipped
+}
+
+// DeferShorterPolicies removes from segment the changes of policies that shorten the retention of a span with keys in unreadSpans.
+// Those keys may have an exemption that the ledger lacks. It returns the spans of the removed changes.
+func (ledger *Ledger) DeferShorterPolicies(segment *backuppb.Segment, unreadSpans []keyspan.Span) (deferred []keyspan.Span) {
+	recorded, changed := ledger.rules.Retention, changeRules(ledger.rules, segment.RemovedRules, segment.AddedRules).Retention
+	for _, rules := range []*backuppb.SpanRules{segment.RemovedRules, segment.AddedRules} {
+		if rules == nil {
+			continue
+		}
+		rules.Policies = slices.DeleteFunc(rules.Policies, func(policy *pb.RetentionPolicy) bool {
+			span := policy.Span.GetKeySpan()
+			isDeferred := slices.ContainsFunc(unreadSpans, span.Overlaps) && retentionset.IsShorter(findKeep(changed, span), findKeep(recorded, span))
+			if isDeferred {
+				deferred = append(deferred, span)
+			}
+			return isDeferred
+		})
+	}
+	if segment.RemovedRules.SizeVT() == 0 {
+		segment.RemovedRules = nil
+	}
+	if segment.AddedRules.SizeVT() == 0 {
+		segment.AddedRules = nil
+	}
+	return deferred
+}
+
+// findKeep returns the retention of the keys of span that have no policy inside it.
+func findKeep(policies *retentionset.Set, span keyspan.Span) time.Duration {
+	found := policies.FindNeighbors(span)
+	if found.Equal.Timestamp != 0 {
+		return found.Equal.Keep
+	}
+	return found.Outer.Keep
 }
 
 // AddRuleChanges makes segment replace the ledger's rules in span by current.

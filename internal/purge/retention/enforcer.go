@@ -36,7 +36,7 @@ type EnforcerOptions struct {
 	Store       *store.Store
 	Coordinator *coordinator.Coordinator
 	Logger      *slog.Logger
-	// IsRecoveryUnfinished suspends the deletes, because a recovery can lose a change that lengthened a retention.
+	// IsRecoveryUnfinished suspends the deletes, because a recovery or a restore can lose a change that lengthened a retention.
 	IsRecoveryUnfinished func() bool
 }
 

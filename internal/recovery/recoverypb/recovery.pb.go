@@ -248,6 +248,8 @@ type Report struct {
 	// The only fields in the answer to a request with backup_attachment.
 	BackupTimestamp uint64 `protobuf:"fixed64,32,opt,name=backup_timestamp,json=backupTimestamp,proto3" json:"backup_timestamp,omitempty"`
 	BackupError     string `protobuf:"bytes,33,opt,name=backup_error,json=backupError,proto3" json:"backup_error,omitempty"`
+	// The attachment without its state, or empty before cluster version 4.
+	BackupReference []byte `protobuf:"bytes,34,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *Report) GetBackupError() string {
 		return x.BackupError
 	}
 	return ""
+}
+
+func (x *Report) GetBackupReference() []byte {
+	if x != nil {
+		return x.BackupReference
+	}
+	return nil
 }
 
 // Log describes one replica's checkpoint and log.
@@ -705,8 +714,10 @@ type Plan struct {
 	SystemCutoff          uint64 `protobuf:"fixed64,21,opt,name=system_cutoff,json=systemCutoff,proto3" json:"system_cutoff,omitempty"`
 	// The successor detaches the backup repository instead of taking it over.
 	DetachesBackup bool `protobuf:"varint,30,opt,name=detaches_backup,json=detachesBackup,proto3" json:"detaches_backup,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The report's backup_reference. It stands for the attachment until the successor's directory has answered.
+	BackupReference []byte `protobuf:"bytes,31,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -814,6 +825,13 @@ func (x *Plan) GetDetachesBackup() bool {
 		return x.DetachesBackup
 	}
 	return false
+}
+
+func (x *Plan) GetBackupReference() []byte {
+	if x != nil {
+		return x.BackupReference
+	}
+	return nil
 }
 
 type Member struct {
@@ -1100,7 +1118,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcd\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -1122,7 +1140,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\x12'\n" +
 	"\x0fbackup_sequence\x18\x1f \x01(\x06R\x0ebackupSequence\x12)\n" +
 	"\x10backup_timestamp\x18  \x01(\x06R\x0fbackupTimestamp\x12!\n" +
-	"\fbackup_error\x18! \x01(\tR\vbackupError\"\x87\x03\n" +
+	"\fbackup_error\x18! \x01(\tR\vbackupError\x12)\n" +
+	"\x10backup_reference\x18\" \x01(\fR\x0fbackupReference\"\x87\x03\n" +
 	"\x03Log\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1148,7 +1167,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12-\n" +
 	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
-	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xe0\x03\n" +
+	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\x8b\x04\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1161,7 +1180,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x10undone_purge_ids\x18\b \x03(\tR\x0eundonePurgeIds\x126\n" +
 	"\x17system_resolved_through\x18\x14 \x01(\x06R\x15systemResolvedThrough\x12#\n" +
 	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\x12'\n" +
-	"\x0fdetaches_backup\x18\x1e \x01(\bR\x0edetachesBackup\"\x82\x01\n" +
+	"\x0fdetaches_backup\x18\x1e \x01(\bR\x0edetachesBackup\x12)\n" +
+	"\x10backup_reference\x18\x1f \x01(\fR\x0fbackupReference\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +

@@ -191,7 +191,8 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 		return nil, err
 	}
 	if cluster.NeedsRestoreFinish {
-		cluster.Warnings = append(cluster.Warnings, "the restore may have lost purge names, so a new one needs --cutoff until 'tidemark recover finish'")
+		cluster.Warnings = append(cluster.Warnings,
+			"the restore may have lost purge names and policies, so a new name needs --cutoff, and no policy runs, until 'tidemark recover finish'")
 	}
 	rateLimits, err := backend.ReadOnLoop(ctx, server.Loop, server.Node.RateLimits.GetStats)
 	if err != nil {

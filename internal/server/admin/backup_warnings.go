@@ -17,10 +17,18 @@ func listBackupWarnings(status *pb.BackupStatus) (warnings []string) {
 			fmt.Sprintf("the cluster serves nothing until %s is restored: %s", restore.Source.GetUrl(), restore.DescribeProgress()))
 	}
 	switch url := status.Repository.GetUrl(); {
+	case url == "" && status.Restore.GetState() == pb.RestoreState_RESTORE_STATE_COMPLETE && !status.Restore.TakeOver:
+		return append(warnings, fmt.Sprintf("the cluster has no backups, and its purges do not apply to %s, from which it was restored",
+			status.Restore.Source.GetUrl()))
+	case status.IsFenced && status.Error != "":
+		return append(warnings, fmt.Sprintf("another cluster has taken over %s, so this one has no backups: %s", url, status.Error))
 	case status.IsFenced:
 		return append(warnings, fmt.Sprintf("another cluster has taken over %s, so this one has no backups", url))
 	case status.Error != "":
 		warnings = append(warnings, "the backups are delayed: "+status.Error)
+	}
+	if periods := status.Repository.GetPeriods(); len(periods) > 0 && periods[len(periods)-1].WriterClusterId != status.Repository.WriterClusterId {
+		warnings = append(warnings, "the backups have only a previous cluster's rows until every shard has a new base")
 	}
 	staleSpans := status.ListLaggingSpans()
 	for _, stale := range staleSpans[:min(len(staleSpans), maxListedStaleSpanCount)] {

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"errors"
+	"sync"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+// A cluster that starts from copies of all disks has the original's ID and attachment. The directory stores a random token before
+// each append, and the segment repeats it. Whichever of the two finds a segment with an unknown token stops for good.
+
+var errCopiedCluster = errors.New("another cluster with the same ID has written to the repository, so one of the two runs on copied disks")
+
+// reserveAppend sets the token of the next segment. It fences the cluster if the last segment is a copy's.
+func (writer *ledgerWriter) reserveAppend(summary *backuppb.Summary) error {
+	summary.AppendToken = 0
+	if writer.target.AppendSequence == 0 && !version.BackupTakeOvers.IsEnabled(writer.Directory.GetClusterVersion()) {
+		return nil
+	}
+	sequence, lastToken, token := writer.ledger.State.Sequence+1, writer.ledger.State.Summary.AppendToken, writer.Random.Uint64()|1
+	var isCopy bool
+	err := updateSetting(writer.task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
+		if attachment.Id != writer.target.Id || attachment.AppendSequence > sequence {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", repository.ErrConflict)
+		}
+		isCopy = lastToken != 0 && lastToken != attachment.AppendToken && lastToken != attachment.PreviousAppendToken
+		if isCopy {
+			attachment.Status.IsFenced = true
+		} else if attachment.AppendSequence < sequence { // Concurrent leaders share the token of a sequence.
+			attachment.AppendSequence, attachment.AppendToken, attachment.PreviousAppendToken = sequence, token, lastToken
+		}
+		summary.AppendToken = attachment.AppendToken
+		return nil
+	})
+	if err == nil && isCopy {
+		return errCopiedCluster
+	}
+	return err
+}
+
+// checkNoCopy precedes a writer's first file, which needs no segment. It fails if the ledger is ahead of the directory.
+// Change files continue without the directory, so it also succeeds if that does not answer.
+func (writer *changeWriter) checkNoCopy(task *task, opened *repository.Repository) error {
+	if writer.isOriginal || writer.attachment.GetAppendSequence() == 0 {
+		return nil
+	}
+	var sequence uint64
+	err := task.runBlocking(func() (err error) {
+		sequence, err = opened.ReadHeadSequence()
+		return err
+	})
+	isAhead := func() bool { return sequence > writer.attachment.GetAppendSequence() }
+	if err == nil && isAhead() && writer.trySyncAttachment(task) && isAhead() {
+		err = repository.ErrConflict
+	}
+	writer.isOriginal = err == nil
+	return err
+}
+
+// trySyncAttachment waits for at most one round.
+func (writer *changeWriter) trySyncAttachment(task *task) (isSynced bool) {
+	_ = task.awaitCall(func(done func(*pb.Error)) {
+		finish := sync.OnceFunc(func() { done(nil) })
+		writer.Loop.Schedule(writer.getInterval(), finish)
+		writer.Directory.SyncSetting(attachmentSetting, func(failure *pb.Error) {
+			isSynced = failure == nil
+			finish()
+		})
+	})
+	return isSynced
+}
