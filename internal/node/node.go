@@ -187,6 +187,7 @@ func (node *Node) startBackups(config Config) {
 		Random: config.Random, Logger: config.Logger,
 	})
 	node.Purges.SetBackups(node.Backups)
+	node.Purges.Holds.CheckTimestamp = node.Store.Timestamps.CheckTimestamp
 }
 
 func (node *Node) makeStoreOptions(config Config) store.Options {

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -76,6 +77,16 @@ func ValidateRequest(request *pb.CreateHoldRequest) *pb.Error {
 // CreateHold creates or renews the hold of a valid request. After an error other than a refusal the hold
 // may exist as pending; the directory's leader then completes it.
 func (manager *Manager) CreateHold(request *pb.CreateHoldRequest, owner Owner, done func(*pb.Hold, *pb.Error)) {
+	manager.CheckTimestamp("the hold's timestamp", hlc.Timestamp(request.Timestamp), func(failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			manager.storeHold(request, owner, done)
+		}
+	})
+}
+
+func (manager *Manager) storeHold(request *pb.CreateHoldRequest, owner Owner, done func(*pb.Hold, *pb.Error)) {
 	caller := newHoldCaller(owner.Principal, request.Name, request.Fence)
 	caller.change.BarrierObject = describeHoldBarrier(owner.Principal)
 	manager.updatePolicy(caller, func(policy *shardpb.GCPolicy) *pb.Error { return manager.putHold(policy, request, owner) }, func(failure *pb.Error) {
@@ -182,20 +193,43 @@ func (manager *Manager) activateHold(requested *pb.Hold, done func(*pb.Hold, *pb
 			finish(failure)
 			return
 		}
+		manager.finishActivation(logged, threshold, finish)
+	})
+}
+
+// finishActivation applies resolveHold, but removes a legal hold if a restore has begun. The hold is stored before this node reads
+// the restore's setting, and a restore stores that before it reads the holds, so at least one finds the other.
+func (manager *Manager) finishActivation(logged *shardpb.HoldRecord, threshold hlc.Timestamp, done func(*pb.Error)) {
+	resolve := func(refusal *pb.Error) {
 		manager.updatePolicy(policyCaller{principal: logged.Hold.Principal}, func(policy *shardpb.GCPolicy) *pb.Error {
-			resolveHold(policy, logged, threshold)
+			switch record := findHold(policy, logged.Hold.Name); {
+			case record.GetVersion() != logged.Version || !record.Hold.IsPending:
+			case refusal != nil:
+				removeHold(policy, record)
+			default:
+				resolveHold(policy, record, threshold)
+			}
 			return nil
-		}, finish)
+		}, func(failure *pb.Error) { done(cmp.Or(failure, refusal)) })
+	}
+	if logged.RemainingNanoseconds != 0 || manager.CheckChange == nil {
+		resolve(nil)
+		return
+	}
+	manager.options.Directory.SyncRecords(func(failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+		} else {
+			resolve(manager.CheckChange())
+		}
 	})
 }
 
 // resolveHold activates or removes a pending hold, given the highest GC threshold at which a shard logged it.
-func resolveHold(policy *shardpb.GCPolicy, logged *shardpb.HoldRecord, threshold hlc.Timestamp) {
-	switch record := findHold(policy, logged.Hold.Name); {
-	case record.GetVersion() != logged.Version || !record.Hold.IsPending:
-	case record.Hold.Timestamp != 0 && hlc.Timestamp(record.Hold.Timestamp) < threshold:
+func resolveHold(policy *shardpb.GCPolicy, record *shardpb.HoldRecord, threshold hlc.Timestamp) {
+	if record.Hold.Timestamp != 0 && hlc.Timestamp(record.Hold.Timestamp) < threshold {
 		removeHold(policy, record)
-	default:
+	} else {
 		record.Hold.Timestamp, record.Hold.IsPending = max(record.Hold.Timestamp, uint64(max(threshold, hlc.MinValidTimestamp))), false
 	}
 }

@@ -41,6 +41,8 @@ type Manager struct {
 	holds  holdMaintenance
 	// CheckChange, unless it is nil, can refuse a user's change of the policy. It is set before the loop runs.
 	CheckChange func() *pb.Error
+	// CheckTimestamp refuses a timestamp that is too far ahead for a read. It is set before the loop runs.
+	CheckTimestamp func(parameter string, timestamp hlc.Timestamp, done func(*pb.Error))
 }
 
 // NewManager returns a manager that knows no policy before Start.

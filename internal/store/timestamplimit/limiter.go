@@ -114,9 +114,22 @@ func (limiter *Limiter) IsTimestampAllowed(target *replica.Replica, timestamp hl
 	return timestamp <= target.GetHighestLogTimestamp() || timestamp <= limiter.getTimestampLimit()
 }
 
+// CheckTimestamp is AwaitTimestamp for any data shard. It calls done at once if timestamp needs no poll.
+func (limiter *Limiter) CheckTimestamp(parameter string, timestamp hlc.Timestamp, done func(*pb.Error)) {
+	if timestamp <= limiter.getTimestampLimit() {
+		done(nil)
+	} else {
+		limiter.addWaiter(timestampWaiter{false, parameter, timestamp, done})
+	}
+}
+
 // AwaitTimestamp calls done with nil once timestamp is allowed, or with the reason why it is not.
 func (limiter *Limiter) AwaitTimestamp(id identity.ShardID, parameter string, timestamp hlc.Timestamp, done func(*pb.Error)) {
-	node := limiter.NodeID
+	limiter.addWaiter(timestampWaiter{id.IsSystem(), parameter, timestamp, done})
+}
+
+func (limiter *Limiter) addWaiter(waiter timestampWaiter) {
+	node, done := limiter.NodeID, waiter.done
 	switch {
 	case !limiter.Clock.HasReference():
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet compared its clock with its peers'", node))
@@ -124,7 +137,7 @@ func (limiter *Limiter) AwaitTimestamp(id identity.ShardID, parameter string, ti
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is checking %d timestamps that are ahead of its clock", node,
 			maxTimestampWaiters))
 	default:
-		limiter.waiters = append(limiter.waiters, timestampWaiter{id.IsSystem(), parameter, timestamp, done})
+		limiter.waiters = append(limiter.waiters, waiter)
 		limiter.pollTimestamps()
 	}
 }
