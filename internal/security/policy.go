@@ -154,6 +154,8 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 		switch span := change.Span.GetKeySpan(); {
 		case change.Retention == nil && !granted.seal.containsSpan(span):
 			return newSpanDenial(user, "seal", span)
+		case request.Write.Purge.GetAllowLarge() && !granted.allowLarge.containsSpan(span):
+			return newSpanDenial(user, "allow-large", span)
 		case change.Retention == nil || granted.rangeDelete.containsSpan(span):
 		case change.Retention.IsShortening:
 			return newSpanDenial(user, "range-delete", span)

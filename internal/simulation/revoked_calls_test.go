@@ -66,7 +66,7 @@ func (call admittedCall) makeBackupChange() *pb.ChangeBackupsRequest {
 func listRevokedCalls() []revokedCall {
 	all, admin := []*pb.Span{pb.NewSpan(keyspan.Span{})}, &pb.Role{Name: "admin", Users: []string{revokedUser}}
 	read, write := &pb.Role{Name: "data", ReadSpans: all}, &pb.Role{Name: "data", WriteSpans: all}
-	rangeDelete := &pb.Role{Name: "data", RangeDeleteSpans: all}
+	rangeDelete, allowLarge := &pb.Role{Name: "data", RangeDeleteSpans: all}, &pb.Role{Name: "data", AllowLargeSpans: all}
 	return []revokedCall{
 		{"LoadRows without write", write, func(call admittedCall) { call.loadRow() }},
 		{"LoadRows without read", read, func(call admittedCall) { call.loadRow() }},
@@ -88,6 +88,7 @@ func listRevokedCalls() []revokedCall {
 				func(*pb.LoadJob) *pb.Error { return nil }, discardResult[*pb.LoadJob](call.done))
 		}},
 		{"SetRetention without range-delete", rangeDelete, func(call admittedCall) { call.changeRetention(retention.Change{Keep: time.Hour}, false) }},
+		{"SetRetention without allow-large", allowLarge, func(call admittedCall) { call.changeRetention(retention.Change{Keep: time.Hour}, true) }},
 		{"RemoveRetention", rangeDelete, func(call admittedCall) { call.changeRetention(retention.Change{IsRemoval: true}, false) }},
 		{"SetRateLimit", admin, func(call admittedCall) {
 			request := &pb.SetRateLimitRequest{Limit: &pb.RateLimit{Span: call.span, RowsPerSecond: 9}, Fence: call.fence}

@@ -10,7 +10,7 @@ State: fixed
 the rest, once. Likewise, only the receiving node checked the `admin` role of `RestoreSpan`, and `allow-large` of a change of retention.
 
 **Fix:** Both nodes check `LoadRequest.NewEquivalentRequest`. The chunks of a live restore have `is_restore`, for which the leader requires `admin`.
-A leader of an earlier release ignores that field.
+The write of a change of retention carries `allow_large`, which the home shard's leader checks. A leader of an earlier release ignores both.
 
 **Test:** `TestRevocationRefusesEveryAdmittedCall` in `internal/simulation` continues each changing call after a revocation, and without one.
 `TestEveryLaterChangingMethodHasARevocationTest` fails for a new method that its table lacks.

@@ -59,7 +59,7 @@ func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionR
 	admit := func(done func(*pb.Error)) {
 		service.admitChange(request, change, func(_ *pb.ChangeRetentionResponse, failure *pb.Error) { done(failure) })
 	}
-	service.Seals.CommitChange(call.User, request.Id, change, admit, func(committed *pb.SealResponse, failure *pb.Error) {
+	service.Seals.CommitChange(call.User, request.Id, change, request.AllowLarge, admit, func(committed *pb.SealResponse, failure *pb.Error) {
 		response := new(pb.ChangeRetentionResponse)
 		if failure == nil && !call.IsRemoval {
 			response.Policy = retentionset.Policy{Span: request.Span.GetKeySpan(), Keep: call.Keep, Timestamp: hlc.Timestamp(committed.Timestamp)}.ToProto()

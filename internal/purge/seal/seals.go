@@ -35,6 +35,8 @@ type sealChange struct {
 	service   *Service
 	user      string
 	operation *pb.SealChange
+	// allowsLarge makes the home shard's leader require that permission of user.
+	allowsLarge bool
 	// admit, unless it is nil, runs before each write, and may complete operation.
 	admit func(done func(*pb.Error))
 	// hasCallerID is set if firstID derives from the caller's.
@@ -85,7 +87,7 @@ func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
 	write := &pb.WriteRequest{Id: id, SealChange: proto.CloneOf(change.operation)}
 	if change.user != "" {
-		write.Purge = &pb.PurgeOptions{Principal: change.user}
+		write.Purge = &pb.PurgeOptions{Principal: change.user, AllowLarge: change.allowsLarge}
 	}
 	return write
 }
@@ -172,11 +174,11 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 
 // CommitChange commits operation at most once for the call with id, which may be nil. Unless an earlier attempt has a result,
 // it first calls admit, which may complete operation.
-func (service *Service) CommitChange(user string, id *pb.RequestId, operation *pb.SealChange, admit func(done func(*pb.Error)),
-	done func(*pb.SealResponse, *pb.Error),
+func (service *Service) CommitChange(user string, id *pb.RequestId, operation *pb.SealChange, allowsLarge bool,
+	admit func(done func(*pb.Error)), done func(*pb.SealResponse, *pb.Error),
 ) {
 	change := service.newChange(user, id, operation, done)
-	change.admit = admit
+	change.admit, change.allowsLarge = admit, allowsLarge
 	change.tryID(1)
 }
 
