@@ -139,9 +139,6 @@ func (collector *changeCollector) addSettings(segment *backuppb.Segment) error {
 	for _, name := range copiedSettings {
 		settings.Values = append(settings.Values, &pb.Row{Key: []byte(name), Value: collector.Directory.GetSetting(name)})
 	}
-	for _, hold := range settings.LegalHolds {
-		segment.Summary.HighestTimestamp = max(segment.Summary.HighestTimestamp, hold.Timestamp)
-	}
 	if err == nil && !proto.Equal(settings, collector.ledger.State.Settings) {
 		segment.Settings = settings
 	}

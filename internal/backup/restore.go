@@ -265,10 +265,30 @@ func (step *restoreStep) finishRows() error {
 	})
 }
 
+// checkNoLegalHolds finds a hold that was created since checkUnused. Once it has succeeded, no legal hold of a user becomes active.
+func (step *restoreStep) checkNoLegalHolds() error {
+	if err := step.confirmState(); err != nil {
+		return err
+	}
+	for _, hold := range step.Purges.Holds.ListHolds() {
+		switch {
+		case hold.ExpirationTimestamp != 0:
+		case hold.IsPending:
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the restore waits for the outcome of the pending hold %q", hold.Name)
+		default:
+			return pb.NewInvalidError("a restore needs a new cluster, but this one has the hold %q", hold.Name)
+		}
+	}
+	return nil
+}
+
 // fixLedger chooses the ledger's state that the restore applies, after a take-over has made it final.
 func (step *restoreStep) fixLedger() error {
 	ledger := step.source.Ledger
 	plan, err := step.makePlan()
+	if err == nil {
+		err = step.checkNoLegalHolds()
+	}
 	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
 		err = runInOrder(step.confirmState, func() error { return step.fenceWriter(plan) })
 	}

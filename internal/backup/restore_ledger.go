@@ -45,7 +45,10 @@ func (step *restoreStep) copyHolds() error {
 		return err
 	}
 	holds := selectHolds(step.source.ListOriginalHolds(), step.record.Restore.Source.Span.GetKeySpan(), plan)
-	if len(step.Purges.Holds.ListLegalHolds()) > 0 { // The shards may already follow those of an earlier attempt.
+	for _, hold := range holds { // A hold may lead the shards' timestamps, in release 0.9.0 by any time.
+		hold.Timestamp = min(hold.Timestamp, step.record.Timestamp-1)
+	}
+	if len(step.Purges.Holds.ListLegalHolds()) > 0 { // After checkNoLegalHolds they are an earlier attempt's, which the shards may already follow.
 		holds = nil
 	}
 	err = step.awaitCall(func(done func(*pb.Error)) {

@@ -259,7 +259,7 @@ type Summary struct {
 	Schedule        *tidemarkpb.BackupSchedule `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The ledger may lack receipts at or below this commit timestamp.
 	ExpiredThrough uint64 `protobuf:"fixed64,4,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	// At or above every timestamp in the ledger.
+	// At or above every timestamp in the ledger, except those of holds.
 	HighestTimestamp uint64 `protobuf:"fixed64,5,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
 	// Exceeds the timestamp in the request ID of every write up to ledger_timestamp.
 	RequestTimestampBound uint64 `protobuf:"fixed64,6,opt,name=request_timestamp_bound,json=requestTimestampBound,proto3" json:"request_timestamp_bound,omitempty"`

@@ -172,12 +172,15 @@ func (ledger *Ledger) applyExpiries(expiries []*backuppb.StreamExpiry) {
 
 // GetHighestTimestamp returns a timestamp at or above all in the ledger and the published files.
 func (ledger *Ledger) GetHighestTimestamp() hlc.Timestamp {
-	highest := max(ledger.State.Summary.HighestTimestamp, ledger.State.Summary.LedgerTimestamp)
+	return hlc.Timestamp(max(ledger.State.Summary.HighestTimestamp, ledger.State.Summary.LedgerTimestamp, ledger.getHighestFileTimestamp()))
+}
+
+func (ledger *Ledger) getHighestFileTimestamp() (highest uint64) {
 	for _, run := range ledger.State.Catalog.Runs {
 		highest = max(highest, run.EndTimestamp)
 	}
 	for _, takeOver := range ledger.State.Catalog.TakeOvers {
 		highest = max(highest, takeOver.PreviousEndTimestamp, takeOver.Restored.GetRowsTimestamp())
 	}
-	return hlc.Timestamp(highest)
+	return highest
 }

@@ -114,6 +114,7 @@ func (ledger *Ledger) readSegmentsThrough(minSequence uint64, visit func(*backup
 		segment := new(backuppb.Segment)
 		err := ledger.readMessage(path.Join(segmentDirectory, formatSequence(ledger.State.Sequence+1)), segment)
 		if errors.Is(err, fs.ErrNotExist) && ledger.State.Sequence >= minSequence {
+			ledger.repairHighestTimestamp()
 			return nil
 		} else if err != nil {
 			return err
