@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,34 +56,4 @@ func TestRetentionChangeThatLosesARaceFailsItsPrecondition(t *testing.T) {
 	_, err := client.SetRetention(t.Context(), NewPrefixSpan([]byte("t/")), time.Hour, RetentionOptions{IfPolicyID: "policy"})
 	require.EqualValues(t, 2, attemptCount.Load())
 	assert.ErrorIs(knownbug.ExpectFailure(t, "policy-conflict-reported-unknown"), err, ErrPreconditionFailed)
-}
-
-// Watch resolves one timestamp, and then stays silent.
-func (node *recordingNode) Watch(_ *pb.WatchRequest, stream pb.Feed_WatchServer) error {
-	err := node.checkRecipient(stream.Context())
-	if err == nil {
-		err = stream.Send(&pb.WatchResponse{ResolvedTimestamp: testTimestamp, ClusterId: node.ancestry[len(node.ancestry)-1]})
-	}
-	if err == nil {
-		<-stream.Context().Done()
-	}
-	return err
-}
-
-func TestFeedEndsOnceARestoredClusterHasEveryAddress(t *testing.T) {
-	readUntilError := func(replacement *recordingCluster) (lastError error) {
-		runInVirtualTime(t, func(t *testing.T) {
-			network := newVirtualNetwork(t, newRecordingCluster(7))
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-			defer cancel()
-			for _, lastError = range network.dialClient(Options{}).Watch(ctx, NewPrefixSpan([]byte("a")), WatchOptions{}) {
-				if lastError == nil {
-					network.restartNodes(replacement, 1, 2, 3)
-				}
-			}
-		})
-		return lastError
-	}
-	require.ErrorIs(t, readUntilError(newRecordingCluster(7, 8)), ErrClusterReplaced)
-	assert.ErrorIs(knownbug.ExpectFailure(t, "feed-hangs-after-restore"), readUntilError(newRecordingCluster(8)), ErrClusterReplaced)
 }

@@ -101,7 +101,9 @@ func (client *Client) Watch(ctx context.Context, span Span, options WatchOptions
 		watch := &watch{client: client, yield: yield, timeout: minWatchTimeout, request: &pb.WatchRequest{
 			Span: span.toProto(), FromTimestamp: uint64(options.From), UntilTimestamp: uint64(options.Until),
 		}}
-		if failure := watch.readStreams(client.BindContext(ctx), options.ClusterID); failure != nil {
+		ctx := client.BindContext(ctx)
+		watch.received = &client.getBinding(ctx).received
+		if failure := watch.readStreams(ctx, options.ClusterID); failure != nil {
 			yield(Event{}, failure)
 		}
 	}
@@ -115,7 +117,10 @@ type watch struct {
 	hasResolved bool
 	yield       func(Event, error) bool
 	// timeout is the silence after which the next stream is cancelled.
-	timeout time.Duration
+	timeout  time.Duration
+	received *receivedTimestamps
+	// mismatchDeadline is set by a refusal of another cluster's node, and cleared by any answer of this cluster.
+	mismatchDeadline time.Duration
 }
 
 // readStreams repeats the call until the feed, the iteration or ctx ends.
@@ -150,6 +155,9 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 		if !watch.hasResolved && client.getTime() > startDeadline && client.getEndCause(ctx) == nil {
 			return failure
 		}
+		if watch.isClusterGone(err) {
+			return &Error{Code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, Message: failure.Message, cause: ErrClusterReplaced}
+		}
 		if watch.request.FromTimestamp != start {
 			failed := addresses[0]
 			others := slices.DeleteFunc(client.listRouteAddresses(), func(address string) bool { return address == failed })
@@ -160,6 +168,19 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 			return failure
 		}
 	}
+}
+
+// isClusterGone reports, after a stream's failure, whether only other clusters have answered for Options.Timeout, as after a restore.
+func (watch *watch) isClusterGone(err error) bool {
+	if recipient.IsClusterMismatch(err) {
+		now := watch.client.getTime()
+		watch.mismatchDeadline = cmp.Or(watch.mismatchDeadline, now+watch.client.options.Timeout)
+		return now > watch.mismatchDeadline
+	}
+	if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		watch.mismatchDeadline = 0
+	}
+	return false
 }
 
 // sortResponsiveFirst moves the addresses of the nodes that do not answer the client's other calls to the end.
@@ -209,7 +230,10 @@ func (watch *watch) readStream(ctx context.Context, address string) error {
 }
 
 func (watch *watch) yieldResponse(response *pb.WatchResponse) bool {
+	watch.mismatchDeadline = 0
+	watch.received.observeTimestamp(response.ResolvedTimestamp)
 	for _, change := range response.Changes {
+		watch.received.observeTimestamp(change.Timestamp)
 		if !watch.yield(convertChange(change), nil) {
 			return false
 		}

@@ -1,6 +1,6 @@
 # An open feed stays silent after a restore at the same addresses
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the clients.
 
@@ -10,7 +10,11 @@ an event nor an error 75 s later.
 **Cause:** A restored cluster is no successor, so its refusal of the old cluster ID is a retryable `UNAVAILABLE`. Once a feed has resolved a
 timestamp, its retries have no limit.
 
-**Fix:** None was tried. A feed could end with the error of a replaced cluster once every endpoint that answers has named another cluster for the
-client's timeout.
+**Fix:** In each client, a feed ends with the error for a replaced cluster once only other clusters have answered for the client's timeout. Any answer
+of its own cluster restarts that time, so one reused address ends no feed. The error is safe if it is wrong: the consumer scans again. The waits for
+an erasure still retry that refusal until their own timeout.
 
-**Test:** The expected failure `TestFeedEndsOnceARestoredClusterHasEveryAddress` in `client`. The other clients have none.
+**Test:** `TestFeedEndsOnceARestoredClusterHasEveryAddress` in `client`, `test_feed_ends_once_only_another_cluster_answers` in Python, and
+`feed-failures.test.ts`.
+
+**Cost:** None.

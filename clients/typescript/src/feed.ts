@@ -1,6 +1,7 @@
 import type { Timestamp } from "./arguments";
 import type { Binding } from "./binding";
 import type { Connection } from "./connection";
+import { TidemarkError } from "./errors";
 import type * as feed from "./generated/api/tidemarkpb/feed";
 import { methods } from "./methods";
 import { Failure, Retry } from "./retry";
@@ -37,7 +38,10 @@ function decodeChange({ timestamp, key, value, origin, span, cutoff, purgeId, de
   return isDelete ? { type: "delete", timestamp, key } : { type: "put", timestamp, key, value, origin };
 }
 
-/** Yields the events of request, which this advances to the last resolved timestamp. The client's timeout limits only the start. */
+/**
+ * Yields the events of request, which this advances to the last resolved timestamp.
+ * The client's timeout limits the start, and the time for which only other clusters answer, as after a restore.
+ */
 export async function* readEvents(
   connection: Connection,
   binding: Binding,
@@ -45,6 +49,7 @@ export async function* readEvents(
   signal: AbortSignal | undefined,
 ): AsyncGenerator<FeedEvent, void> {
   let retry = new Retry(connection.timeoutMs, binding);
+  let mismatchDeadline = Infinity;
   for (let resolvedTimestamp = 0n; ;) {
     let failure: Failure | undefined;
     for await (const response of connection.readStream(methods.watch, request, SILENCE_MS, binding, signal)) {
@@ -52,7 +57,10 @@ export async function* readEvents(
         failure = response;
         break;
       }
+      mismatchDeadline = Infinity;
+      binding.observeTimestamp(response.resolvedTimestamp);
       for (const change of response.changes) {
+        binding.observeTimestamp(change.timestamp);
         yield decodeChange(change);
       }
       if (response.resolvedTimestamp > resolvedTimestamp) {
@@ -63,6 +71,14 @@ export async function* readEvents(
     }
     if (!failure) {
       return;
+    }
+    if (failure.isClusterMismatch) {
+      mismatchDeadline = Math.min(mismatchDeadline, performance.now() + connection.timeoutMs);
+      if (performance.now() > mismatchDeadline) {
+        throw new TidemarkError("CLUSTER_REPLACED", failure.message);
+      }
+    } else if (failure.code !== "OUTCOME_UNKNOWN") {
+      mismatchDeadline = Infinity;
     }
     await retry.waitAfterFailure(failure);
   }

@@ -372,7 +372,7 @@ class Client:
             from_timestamp=_encode_optional_timestamp("from_timestamp", from_timestamp),
             until_timestamp=_encode_optional_timestamp("until_timestamp", until_timestamp),
         )
-        return read_events(self._connection, request, Retry(self._timeout, binding))
+        return read_events(self._connection, request, self._timeout, binding)
 
     def list_partitions(self, span: Span, count: int) -> list[Span]:
         """Divide span into at most count subspans of similar load, for one feed each."""

@@ -7,8 +7,9 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing, suppress
+from itertools import count
 from typing import TypeVar
 
 import grpc
@@ -18,7 +19,7 @@ from grpc_status import rpc_status
 from tidemark._binding import Ancestry, Binding, select_latest
 from tidemark._endpoint import Endpoint
 from tidemark._errors import ClosedError, ClusterReplacedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError, TwoSuccessorsError
-from tidemark._retry import AttemptError, HoldChange, Retry, SpanChange
+from tidemark._retry import CLUSTER_MISMATCH, AttemptError, HoldChange, Retry, SpanChange
 from tidemark._stream import MAX_MESSAGE_BYTES
 from tidemark.proto import kv_pb2
 
@@ -34,7 +35,6 @@ _CLUSTER_CHECK_SECONDS = 1.0
 _MIN_REPEAT_SECONDS, _MAX_REPEAT_SECONDS = 0.005, 0.5
 # A request for the routes of one key, which a node answers from its memory.
 _PROBE_REQUEST = kv_pb2.GetRoutesRequest(span=kv_pb2.Span(start=b"\x00", end=b"\x00\x00"))
-_CLUSTER_MISMATCH = "the address belongs to cluster"
 _STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
@@ -133,7 +133,7 @@ class Connection:
                     return
                 if not failure.is_final:
                     failure = AttemptError(
-                        kv_pb2.ERROR_CODE_UNAVAILABLE, f"{_CLUSTER_MISMATCH} {ancestry[-1]}, expected cluster {expected_id}"
+                        kv_pb2.ERROR_CODE_UNAVAILABLE, f"{CLUSTER_MISMATCH} {ancestry[-1]}, expected cluster {expected_id}"
                     )
             retry.wait_after_failure(failure)
             timeout *= 2
@@ -227,13 +227,16 @@ class Connection:
             if is_aborted or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
 
+    def cycle_endpoints(self) -> Iterator[int]:
+        """Yield the index of each endpoint in turn, from the preferred one. Other calls can prefer a node that refuses only feeds."""
+        return (index % len(self._endpoints) for index in count(self._preferred_index))
+
     def read_stream(
-        self, method: str, request: Message, response_type: type[Response], silence_timeout: float, binding: Binding
+        self, index: int, method: str, request: Message, response_type: type[Response], *, silence_timeout: float, binding: Binding
     ) -> Generator[Response, None, None]:
         """Yield the responses of one call. Raise AttemptError if it fails, or if a response takes over silence_timeout."""
         self.check_open()
         binding.check_current()
-        index = self._preferred_index
         endpoint = self._endpoints[index]
         try:
             call = endpoint.get_streaming_method(method)(request.SerializeToString(), metadata=_make_metadata(binding.cluster_id))
@@ -252,7 +255,6 @@ class Connection:
                 call.cancel()
         self.check_open()
         self._check_for_successor(binding, index, failure, silence_timeout)
-        self._preferred_index = (index + 1) % len(self._endpoints)
         raise failure
 
     def _find_responsive_endpoint(self, retry: Retry) -> int:
@@ -278,7 +280,7 @@ class Connection:
 
     def _check_for_successor(self, binding: Binding, index: int, failure: AttemptError, timeout: float) -> None:
         """Follow a successor if failure, from the endpoint with index, reveals one. Raise ClusterReplacedError if binding has ended."""
-        if _CLUSTER_MISMATCH in str(failure) and binding.end_cause is None:
+        if CLUSTER_MISMATCH in str(failure) and binding.end_cause is None:
             timeout = min(timeout / 2, _CLUSTER_CHECK_SECONDS)
             ancestries = list(self._fetch_ancestries(timeout, index)[0].values())
             try:

@@ -1,14 +1,17 @@
 """The events of a change feed."""
 
 import math
+import time
 from collections.abc import Generator
 from contextlib import closing
 from dataclasses import dataclass
 
+from tidemark._binding import Binding
 from tidemark._connection import Connection
-from tidemark._retry import AttemptError, Retry
+from tidemark._errors import ClusterReplacedError
+from tidemark._retry import CLUSTER_MISMATCH, AttemptError, Retry
 from tidemark._types import Span, decode_span
-from tidemark.proto import feed_pb2
+from tidemark.proto import feed_pb2, kv_pb2
 
 # Even a stalled feed has a response every three seconds.
 _SILENCE_SECONDS = 6.0
@@ -59,20 +62,35 @@ def _decode_change(change: feed_pb2.Change) -> Event:
     return PutEvent(change.timestamp, change.key, change.value, change.origin)
 
 
-def read_events(connection: Connection, request: feed_pb2.WatchRequest, retry: Retry) -> Generator[list[Event], None, None]:
-    """Yield the events of each response, and none after each failure. This advances request; retry limits only the start."""
-    binding, resolved = retry.binding, 0
-    while True:
+def read_events(
+    connection: Connection, request: feed_pb2.WatchRequest, timeout: float, binding: Binding
+) -> Generator[list[Event], None, None]:
+    """Yield the events of each response, and none after each failure. This advances request.
+
+    timeout limits the start, and the time for which only other clusters answer, as after a restore.
+    """
+    retry, resolved, mismatch_deadline = Retry(timeout, binding), 0, math.inf
+    for index in connection.cycle_endpoints():
         try:
-            with closing(connection.read_stream("Feed/Watch", request, feed_pb2.WatchResponse, _SILENCE_SECONDS, binding)) as responses:
+            stream = connection.read_stream(
+                index, "Feed/Watch", request, feed_pb2.WatchResponse, silence_timeout=_SILENCE_SECONDS, binding=binding
+            )
+            with closing(stream) as responses:
                 for response in responses:
-                    events = list(map(_decode_change, response.changes))
+                    events, mismatch_deadline = list(map(_decode_change, response.changes)), math.inf
                     if response.resolved_timestamp > resolved:
                         resolved = request.from_timestamp = response.resolved_timestamp
                         retry = Retry(math.inf, binding)
                         events.append(ResolvedEvent(resolved, response.cluster_id))
+                    binding.observe_timestamp(max((event.timestamp for event in events), default=0))
                     yield events
         except AttemptError as failure:
+            if CLUSTER_MISMATCH in str(failure):
+                mismatch_deadline = min(mismatch_deadline, time.monotonic() + timeout)
+                if time.monotonic() > mismatch_deadline:
+                    raise ClusterReplacedError(str(failure)) from None
+            elif failure.code != kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN:
+                mismatch_deadline = math.inf
             retry.wait_after_failure(failure)
             yield []
         else:

@@ -32,6 +32,7 @@ _RECORDED_CODES = (
     kv_pb2.ERROR_CODE_ABORTED,
     kv_pb2.ERROR_CODE_STALE_FENCE,
 )
+CLUSTER_MISMATCH = "the address belongs to cluster"
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.005, 0.5
 
 

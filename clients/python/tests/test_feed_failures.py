@@ -1,0 +1,71 @@
+"""Feeds against scripted nodes."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from itertools import islice
+
+import grpc
+import pytest
+
+import tidemark
+from tidemark import ResolvedEvent
+from tidemark._connection import Connection
+from tidemark._feed import flatten_events, read_events
+from tidemark.proto import feed_pb2
+
+Handler = Callable[[bytes, grpc.ServicerContext], Iterator[bytes]]
+Connect = Callable[..., Connection]
+CLUSTER_ID, TIMESTAMP = 7, 1_800_000_000 * 10**9
+
+
+@pytest.fixture
+def connect() -> Iterator[Connect]:
+    """Return a function that starts a node for each handler of Watch."""
+    with ExitStack() as stack:
+
+        def start_nodes(*handlers: Handler) -> Connection:
+            addresses = []
+            for handler in handlers:
+                methods = {"Watch": grpc.unary_stream_rpc_method_handler(handler)}
+                server = grpc.server(ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler("tidemark.v1.Feed", methods)])
+                addresses.append(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
+                server.start()
+                stack.callback(server.stop, None)
+            return stack.enter_context(closing(Connection(addresses, None, CLUSTER_ID)))
+
+        yield start_nodes
+
+
+def resolve_timestamp(_request: bytes, _context: grpc.ServicerContext) -> Iterator[bytes]:
+    yield feed_pb2.WatchResponse(resolved_timestamp=TIMESTAMP, cluster_id=CLUSTER_ID).SerializeToString()
+
+
+def test_feed_orders_later_writes_after_its_timestamps(connect: Connect) -> None:
+    connection = connect(resolve_timestamp)
+    assert next(flatten_events(read_events(connection, feed_pb2.WatchRequest(), 60, connection.binding))).timestamp == TIMESTAMP
+    assert connection.binding.highest_timestamp == TIMESTAMP
+
+
+def test_feed_leaves_a_node_that_other_calls_prefer(connect: Connect) -> None:
+    def refuse_feed(_request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the node reaches only 1 of its 4 peers")
+        yield b""
+
+    connection = connect(refuse_feed, resolve_timestamp)
+    connection._preferred_index, events = 0, []
+    for response in islice(read_events(connection, feed_pb2.WatchRequest(), 60, connection.binding), 4):
+        connection._preferred_index = 0  # As after another thread's get.
+        events += response
+    assert events == [ResolvedEvent(TIMESTAMP, CLUSTER_ID)]
+
+
+def test_feed_ends_once_only_another_cluster_answers(connect: Connect) -> None:
+    def replace_cluster(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        if not feed_pb2.WatchRequest.FromString(request).from_timestamp:
+            yield from resolve_timestamp(request, context)
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the address belongs to cluster 8, expected cluster 7")
+
+    connection = connect(replace_cluster)
+    with pytest.raises(tidemark.ClusterReplacedError):
+        list(islice(read_events(connection, feed_pb2.WatchRequest(), 0.1, connection.binding), 20))
