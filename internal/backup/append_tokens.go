@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"math"
 	"sync"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -21,7 +22,11 @@ func (writer *ledgerWriter) reserveAppend(summary *backuppb.Summary) error {
 	if writer.target.AppendSequence == 0 && !version.BackupTakeOvers.IsEnabled(writer.Directory.GetClusterVersion()) {
 		return nil
 	}
-	sequence, lastToken, token := writer.ledger.State.Sequence+1, writer.ledger.State.Summary.AppendToken, writer.Random.Uint64()|1
+	sequence, lastToken := writer.ledger.State.Sequence+1, writer.ledger.State.Summary.AppendToken
+	token := uint64(writer.ClusterID)&^math.MaxUint32 | uint64(writer.Random.Uint32()|1)
+	if lastToken>>32 != token>>32 { // Release 0.9.0 repeats the token of the writer from which it has taken over.
+		lastToken = 0
+	}
 	var isCopy bool
 	err := updateSetting(writer.task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
 		if attachment.Id != writer.target.Id || attachment.AppendSequence > sequence {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -107,6 +108,12 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	})
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.Rollbacks) > 0 }) { // An older node ignores those.
+		const features = "restores of a take-over that has no bases"
+		if failure := task.Directory.CheckGate(version.BackupTakeOvers, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, features); failure != nil {
+			return nil, failure
+		}
 	}
 	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
@@ -286,18 +293,21 @@ func (step *restoreStep) checkNoLegalHolds() error {
 func (step *restoreStep) fixLedger() error {
 	ledger := step.source.Ledger
 	plan, err := step.makePlan()
+	listed, sequence := &pb.Restore{Source: step.record.Restore.Source}, ledger.State.Sequence
+	describeLedger := func() error { // It may have grown since the plan.
+		return step.runBlocking(func() error {
+			step.source.describeShortenedHolds(listed, plan)
+			return step.source.listPartialBatches(listed)
+		})
+	}
 	if err == nil {
-		err = step.checkNoLegalHolds()
+		err = runInOrder(step.checkNoLegalHolds, describeLedger)
 	}
 	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
 		err = runInOrder(step.confirmState, func() error { return step.fenceWriter(plan) })
 	}
-	listed := &pb.Restore{Source: step.record.Restore.Source}
-	if err == nil { // The ledger may have grown since the plan.
-		err = step.runBlocking(func() error {
-			step.source.describeShortenedHolds(listed, plan)
-			return step.source.listPartialBatches(listed)
-		})
+	if err == nil && ledger.State.Sequence > sequence+1 {
+		err = describeLedger()
 	}
 	if err != nil {
 		return err

@@ -206,6 +206,9 @@ func (scenario *scenario) runRestore(files map[string][]byte) {
 		for region := range repository.ListRegions(written.State.Catalog, keyspan.Span{}) { // With a schedule, each has its own time.
 			period, _ := region.FindPeriod(written.State.Summary.WriterClusterId, latest)
 			require.GreaterOrEqual(t, period.Base.GetEndTimestamp(), base)
+			if scenario.successor.plan == nil { // A recovery can lose the cluster version.
+				require.True(t, slices.ContainsFunc(region.Periods, repository.Period.IsRestored), "the ledger lacks the restored state")
+			}
 			require.Equal(t, model.listRows(region.Span, restored, latest), written.listRows(region.Span, period.EndTimestamp, latest))
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -306,4 +308,18 @@ func TestRestoreSplitsAtNoPurgedKey(t *testing.T) {
 	}
 	require.Contains(t, bounds, string(makeKey(8)))
 	require.NotContains(t, fmt.Sprint(bounds), "private")
+}
+
+func TestTokenThatAnOlderReleaseHasInheritedFencesNoWriter(t *testing.T) {
+	source := startSource(t)
+	source.createBackup()
+	source.powerOffAll()
+	opened, err := repository.Open(source.store)
+	require.NoError(t, err)
+	ledger, err := opened.LoadLedger()
+	require.NoError(t, err)
+	ledger.State.Summary.AppendToken = ^source.firstClusterID
+	require.NoError(t, ledger.AppendSegment(&backuppb.Segment{Summary: ledger.State.Summary}, 1, 1000))
+	source.requireProgress(source.findProblem)
+	source.createBackup()
 }
