@@ -57,3 +57,15 @@ func TestRestoreThatRevokesItsCallerDoesNotClaimToBeRefused(t *testing.T) {
 	require.Equal(t, exitOutcomeUnknown, result.exitCode, result.stderr)
 	require.Contains(t, result.stderr, "Purges through:")
 }
+
+func TestEveryNodeFinishesARestoreThatHasJustCompleted(t *testing.T) {
+	t.Parallel()
+	url, nodes := "file://"+t.TempDir(), localtest.StartCluster(t, local.Options{NodeCount: 3})
+	source, target := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1})), newCommandRunner(t, nodes)
+	source.requireExit(exitSuccess, "backup", "create", url)
+	target.requireExit(exitSuccess, "backup", "restore", url, "--drill", "--yes")
+	for _, endpoint := range nodes.GetEndpoints() {
+		commandRunner{t, []string{"--endpoints", endpoint}}.requireExit(exitSuccess, "recover", "finish", "--yes")
+	}
+	target.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--name", "new", "--yes")
+}

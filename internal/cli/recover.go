@@ -291,10 +291,15 @@ func checkRecovered(cluster *pb.ClusterStatus) error {
 }
 
 func (app *app) finishRecovery(ctx context.Context, isConfirmed bool) error {
-	admin, err := app.connectAdmin()
+	connection, err := app.connect()
 	if err != nil {
 		return err
 	}
+	// The status has the node's copy of the restore, which this call makes current. Without the directory, the last call fails.
+	syncContext, cancelSync := app.newRequestContext(ctx)
+	_, _ = pb.NewBackupsClient(connection).GetBackupStatus(syncContext, new(pb.GetBackupStatusRequest))
+	cancelSync()
+	admin := pb.NewAdminClient(connection)
 	cluster, err := app.getClusterStatus(ctx, admin)
 	if err != nil {
 		return err
