@@ -142,7 +142,7 @@ func (server *Server) GetClusterStatus(ctx context.Context, request *pb.GetClust
 	const maxSampleCount, sampleInterval = 3, 100 * time.Millisecond
 	var wasUnavailable map[uint64]bool
 	for sampleCount := 1; ; sampleCount++ {
-		cluster, err := server.sampleCluster(ctx, request)
+		cluster, err := server.sampleCluster(ctx, request, sampleCount > 1)
 		if err != nil || cluster.IsFullyAvailable() || sampleCount == maxSampleCount {
 			return cluster, err
 		}
@@ -158,7 +158,9 @@ func (server *Server) GetClusterStatus(ctx context.Context, request *pb.GetClust
 	}
 }
 
-func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+// sampleCluster takes the followers' word for a leader that does not answer only if trustsFollowers. In a first sample, they may
+// not have noticed its failure yet.
+func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterStatusRequest, trustsFollowers bool) (*pb.ClusterStatus, error) {
 	routes, err := server.listRoutes(ctx, keyspan.Span{})
 	if err != nil {
 		return nil, err
@@ -172,6 +174,9 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 		if nodes[index] = reply.response; reply.err != nil {
 			nodes[index] = &pb.NodeStatus{NodeId: reply.node.Id, Address: reply.node.Address, Zone: reply.node.Zone, Error: reply.err.Error()}
 		}
+	}
+	if trustsFollowers {
+		addUnreachableLeaders(nodes)
 	}
 	erasureWarnings, err := guard.CallOnLoop(ctx, server.Loop, func(done func([]string, *pb.Error)) {
 		done(listErasureWarnings(server.Node.Directory.ListNodes()), nil)
@@ -270,6 +275,9 @@ func (server *Server) DescribeReplicas() *pb.NodeStatus {
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		replica.PutRefusal = server.Node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
 		replica.ClientRefusal = server.Node.Store.GetClientRefusal(replica.Route.Shard.GetShardID())
+		if leader := identity.NodeID(replica.Route.LeaderNodeId); !replica.IsLeader && !server.Node.Liveness.IsLive(leader) {
+			replica.Route = &pb.Route{Shard: replica.Route.Shard, Term: replica.Route.Term}
+		}
 		replica.DiskFault = server.Node.Store.Disk.GetDiskFault()
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes

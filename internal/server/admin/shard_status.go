@@ -52,8 +52,8 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 	summarize := func(route *pb.Route) *pb.ShardStatus {
 		answers := shardReports{}
 		for _, member := range route.GetShard().GetReplicas() {
-			if isReachable[member.GetNode()] {
-				answers[member.GetNode()] = reports[route.Shard.GetShardID()][member.GetNode()]
+			if report := reports[route.Shard.GetShardID()][member.GetNode()]; isReachable[member.GetNode()] || report != nil {
+				answers[member.GetNode()] = report
 			}
 		}
 		return summarizeShard(route, answers, lossNodeIDs[route.GetShard().GetId()], plan)
@@ -95,6 +95,40 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, plan *rec
 		slices.Concat(systemRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})))
 	cluster.Warnings = append(cluster.Warnings, listZoneWarnings(nodes, routes.List(keyspan.Span{}))...)
 	return cluster
+}
+
+// addUnreachableLeaders gives each node that has not answered a report of the shards in which a quorum follows it.
+// Only the link to the node that collects the status has failed then.
+func addUnreachableLeaders(nodes []*pb.NodeStatus) {
+	type leadership struct {
+		shardID, term uint64
+		nodeID        uint32
+	}
+	followers, unreachable := map[leadership]shardReports{}, map[uint32]*pb.NodeStatus{}
+	for _, node := range nodes {
+		if node.Error != "" {
+			unreachable[node.NodeId] = node
+		}
+	}
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			route := replica.Route
+			if key := (leadership{route.Shard.Id, route.Term, route.LeaderNodeId}); node.Error == "" && unreachable[key.nodeID] != nil {
+				if followers[key] == nil {
+					followers[key] = shardReports{}
+				}
+				reports := followers[key]
+				reports[identity.NodeID(node.NodeId)] = replica
+				if leader := unreachable[key.nodeID]; reports[identity.NodeID(key.nodeID)] == nil &&
+					route.Shard.HasQuorum(func(id identity.ReplicaID) bool {
+						return uint32(id.GetNode()) == key.nodeID || reports[id.GetNode()] != nil
+					}) {
+					inferred := &pb.ReplicaStatus{Route: route, IsLeader: true, IsVerified: true, ClientRefusal: replica.ClientRefusal}
+					reports[identity.NodeID(key.nodeID)], leader.Replicas = inferred, append(leader.Replicas, inferred)
+				}
+			}
+		}
+	}
 }
 
 // summarizeShard describes one shard. lossNodeIDs are the nodes that answer, but have lost their replica of it.

@@ -142,3 +142,15 @@ func TestVerdictCountsAShardOfReceipts(t *testing.T) {
 		require.Equal(t, expected == pb.VerdictAvailable, cluster.UnderReplicatedShardCount == 1)
 	}
 }
+
+func TestShardIsAvailableIfAQuorumFollowsALeaderThatDoesNotAnswer(t *testing.T) {
+	for followerCount, expected := range map[int]bool{1: false, 2: true, 4: true} {
+		nodes := newNodes(newDescriptor(2, "", "", "VVVVV"), "-FFFF")
+		nodes[0].Error = "peer is unreachable"
+		for _, follower := range nodes[1 : 1+followerCount] {
+			follower.Replicas[0].Route.LeaderNodeId = 1
+		}
+		addUnreachableLeaders(nodes)
+		require.Equal(t, expected, summarizeCluster(nodes, nil, nil, false).IsAvailable, "%d followers", followerCount)
+	}
+}
