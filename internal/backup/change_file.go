@@ -134,6 +134,7 @@ func (upload *changeUpload) writeFile(opened *repository.Repository, last *repos
 		return addURL(writer.target.Status.Repository.Url, err)
 	}
 	*last = name
+	writer.recordWrite()
 	writer.announceProgress(upload.written[firstIndex:])
 	return nil
 }

@@ -46,7 +46,7 @@ func (task *task) writeLedger() {
 		writer.target = task.attachment
 		nextTime := task.Loop.GetMonotonicTime() + task.Tuning.LedgerInterval
 		err := writer.runRound()
-		writer.publishStatus(cmp.Or(err, writer.bases.getFailure(), writer.expirer.err))
+		writer.publishStatus(cmp.Or(err, writer.getNodeFailure(), writer.bases.getFailure(), writer.expirer.err))
 		for task.Loop.GetMonotonicTime() < nextTime && (err != nil || !writer.hasUrgentWork()) {
 			task.sleep(task.getPollInterval() / 4)
 			writer.bases.work.sendRequests()

@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -60,18 +61,20 @@ type Options struct {
 	ClusterID identity.ClusterID
 	Tuning    Tuning
 
-	Loop        env.Loop
-	Executor    env.Executor
-	Clock       *hlc.Clock
-	Endpoint    *rpc.Endpoint
-	Store       *store.Store
-	Coordinator *coordinator.Coordinator
-	Directory   *directory.Directory
-	Purges      *purge.Service
-	Access      *access.Gate
-	Routes      *routing.Cache
-	Random      *rand.Rand
-	Logger      *slog.Logger
+	Loop         env.Loop
+	Executor     env.Executor
+	Clock        *hlc.Clock
+	Endpoint     *rpc.Endpoint
+	Store        *store.Store
+	Coordinator  *coordinator.Coordinator
+	Directory    *directory.Directory
+	Purges       *purge.Service
+	Access       *access.Gate
+	Liveness     *liveness.Monitor
+	Routes       *routing.Cache
+	SystemRoutes *routing.Cache
+	Random       *rand.Rand
+	Logger       *slog.Logger
 }
 
 // Stats counts the keys and values that a node has written to backups, and read from them.
@@ -93,6 +96,7 @@ type Service struct {
 	isDriving  bool
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
+	writeMonitor    writeMonitor
 	// changeWriter is nil without a schedule.
 	changeWriter *changeWriter
 	// lastStore is the store at lastURL, with its connections. cancelStores ends storeContext, with which the stores are opened.
@@ -126,6 +130,8 @@ func New(options Options) *Service {
 	options.Store.Watermarks.AddSource(service.addUploadWatermarks)
 	changeProgressMethod.Handle(options.Endpoint, service.handleChangeProgress)
 	workMethod.Handle(options.Endpoint, service.handleWork)
+	writeProbeMethod.Handle(options.Endpoint, service.handleWriteProbe)
+	writeFailureMethod.Handle(options.Endpoint, service.handleWriteFailure)
 	watchSetting(service, attachmentSetting, &service.attachment)
 	watchSetting(service, restoreSetting, &service.restore)
 	return service
@@ -167,6 +173,10 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 		if !service.isDriving {
 			service.isDriving = true
 			service.Loop.Post(func() { service.startTask((*task).driveCluster) })
+		}
+		if !service.writeMonitor.isRunning {
+			service.writeMonitor.isRunning = true
+			service.Loop.Post(func() { service.startTask((*task).monitorWrites) })
 		}
 	})
 }
@@ -261,7 +271,11 @@ func (task *task) loadLedger(url string, repositoryID uint64) (ledger *repositor
 
 func (task *task) appendSegment(ledger *repository.Ledger, segment *backuppb.Segment) error {
 	nonce := task.Random.Uint64()
-	return task.runBlocking(func() error { return ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval) })
+	err := task.runBlocking(func() error { return ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval) })
+	if err == nil {
+		task.recordWrite()
+	}
+	return err
 }
 
 func addURL(url string, err error) error {

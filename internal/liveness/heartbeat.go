@@ -15,12 +15,13 @@ type Restriction uint8
 
 // The restrictions.
 const (
-	RestrictionDiskStalled Restriction = 1 << iota // A log sync or a table operation takes too long.
-	RestrictionClockOffset                         // The clock is too far from the peers' median.
-	RestrictionDraining                            // An operator is stopping or removing the node.
-	RestrictionSlowLoop                            // The process is stopped or starved repeatedly.
-	RestrictionSlowDisk                            // Log syncs take much longer than the peers'.
-	RestrictionSlowNetwork                         // Round trips take much longer than the peers'.
+	RestrictionDiskStalled  Restriction = 1 << iota // A log sync or a table operation takes too long.
+	RestrictionClockOffset                          // The clock is too far from the peers' median.
+	RestrictionDraining                             // An operator is stopping or removing the node.
+	RestrictionSlowLoop                             // The process is stopped or starved repeatedly.
+	RestrictionSlowDisk                             // Log syncs take much longer than the peers'.
+	RestrictionSlowNetwork                          // Round trips take much longer than the peers'.
+	RestrictionNoRepository                         // The node cannot write to the backup repository, but a peer can.
 
 	// RestrictionsDegraded are the symptoms of a node that is slower than its peers.
 	RestrictionsDegraded = RestrictionDiskStalled | RestrictionSlowLoop | RestrictionSlowDisk | RestrictionSlowNetwork
@@ -28,7 +29,7 @@ const (
 
 // ListNames returns the names of the restrictions in the set.
 func (restrictions Restriction) ListNames() (names []string) {
-	for index, name := range [...]string{"disk stalled", "clock wrong", "draining", "slow process", "slow disk", "slow network"} {
+	for index, name := range [...]string{"disk stalled", "clock wrong", "draining", "slow process", "slow disk", "slow network", "no repository"} {
 		if restrictions&(1<<index) != 0 {
 			names = append(names, name)
 		}

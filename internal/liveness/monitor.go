@@ -209,9 +209,18 @@ func (monitor *Monitor) GetRestrictions(node identity.NodeID) Restriction {
 
 // SetDraining sets or clears RestrictionDraining on the own node.
 func (monitor *Monitor) SetDraining(isDraining bool) {
-	restrictions := monitor.restrictions &^ RestrictionDraining
-	if isDraining {
-		restrictions |= RestrictionDraining
+	monitor.switchRestriction(RestrictionDraining, isDraining)
+}
+
+// SetNoRepository sets or clears RestrictionNoRepository on the own node.
+func (monitor *Monitor) SetNoRepository(isSet bool) {
+	monitor.switchRestriction(RestrictionNoRepository, isSet)
+}
+
+func (monitor *Monitor) switchRestriction(restriction Restriction, isSet bool) {
+	restrictions := monitor.restrictions &^ restriction
+	if isSet {
+		restrictions |= restriction
 	}
 	if restrictions != monitor.restrictions {
 		monitor.setRestrictions(restrictions)
@@ -267,7 +276,7 @@ func (monitor *Monitor) runTick() {
 		monitor.hasTicked, stall = true, 0
 		monitor.startTime = now
 	}
-	restrictions := monitor.restrictions&RestrictionDraining | monitor.updateHealth(stall)
+	restrictions := monitor.restrictions&(RestrictionDraining|RestrictionNoRepository) | monitor.updateHealth(stall)
 	monitor.expirePeers()
 	monitor.publishDelays()
 	monitor.updateLinks()

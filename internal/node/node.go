@@ -184,7 +184,7 @@ func (node *Node) startBackups(config Config) {
 		ClusterID: config.Identity.ClusterID, Tuning: config.BackupTuning,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store, Routes: node.Routes,
 		Coordinator: node.Coordinator, Directory: node.Directory, Purges: node.Purges, Access: node.Access,
-		Random: config.Random, Logger: config.Logger,
+		Liveness: node.Liveness, SystemRoutes: node.SystemRoutes, Random: config.Random, Logger: config.Logger,
 	})
 	node.Purges.SetBackups(node.Backups)
 	node.Purges.Holds.CheckTimestamp = node.Store.Timestamps.CheckTimestamp

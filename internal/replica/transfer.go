@@ -48,7 +48,18 @@ func (leadership *leadership) canSucceed(follower *follower) bool {
 	role := leadership.replica.state.Descriptor.FindReplica(follower.ID.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
 		follower.isVerified && leadership.isKeepingUp(follower) &&
-		(leadership.replica.host.Liveness.CanLead(follower.ID.GetNode()) || leadership.needsDrainingSuccessor(follower.ID.GetNode()))
+		(leadership.replica.host.Liveness.CanLead(follower.ID.GetNode()) || leadership.needsDrainingSuccessor(follower.ID.GetNode()) ||
+			leadership.needsSuccessorWithoutRepository(follower.ID.GetNode()))
+}
+
+// needsSuccessorWithoutRepository reports whether node, whose only restriction is that it cannot write backups, is a better leader
+// than this one, which is outgoing or has another restriction. isBetterSuccessor puts such a node last.
+func (leadership *leadership) needsSuccessorWithoutRepository(node identity.NodeID) bool {
+	replica := leadership.replica
+	monitor := replica.host.Liveness
+	return monitor.IsLive(node) && monitor.GetRestrictions(node) == liveness.RestrictionNoRepository &&
+		(monitor.GetRestrictions(replica.host.Node)&^liveness.RestrictionNoRepository != 0 ||
+			replica.state.Descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing)
 }
 
 // needsDrainingSuccessor reports whether node, whose only restriction is that it drains, must lead to finish a move:
@@ -57,7 +68,7 @@ func (leadership *leadership) needsDrainingSuccessor(node identity.NodeID) bool 
 	replica := leadership.replica
 	monitor, descriptor := replica.host.Liveness, replica.state.Descriptor
 	return descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing &&
-		monitor.IsLive(node) && monitor.GetRestrictions(node) == liveness.RestrictionDraining &&
+		monitor.IsLive(node) && monitor.GetRestrictions(node)&^liveness.RestrictionNoRepository == liveness.RestrictionDraining &&
 		!slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
 			return (peer.Role == roleVoter || peer.Role == roleIncoming) && monitor.CanLead(peer.GetNode())
 		})
@@ -147,5 +158,6 @@ func (replica *Replica) TransferAroundCutLink() {
 // acceptsTransfer reports whether Raft may step a TimeoutNow. One that has no effect blocks the leader's
 // writes until the transfer times out, so a node that has just begun to drain accepts it.
 func (elector *elector) acceptsTransfer() bool {
-	return elector.replica.host.Liveness.GetRestrictions(elector.replica.host.Node)&^liveness.RestrictionDraining == 0
+	const tolerated = liveness.RestrictionDraining | liveness.RestrictionNoRepository
+	return elector.replica.host.Liveness.GetRestrictions(elector.replica.host.Node)&^tolerated == 0
 }

@@ -61,7 +61,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	status := sample.status
 	emitGauge("ready", "1 if /readyz succeeds.", metrics.ConvertBool(status.IsReady))
 	emitGauge("leader_share", "The fraction of its capacity with which the node leads.", sample.liveness.LeaderShare)
-	emitGauge("can_lead", "0 while the node drains, is degraded or has a wrong clock.", metrics.ConvertBool(status.LeadRestriction == ""))
+	emitGauge("can_lead", "0 while the node drains, is degraded, has a wrong clock or lacks the backup repository.", metrics.ConvertBool(status.LeadRestriction == ""))
 	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms or a table operation over 2 s, and three times as long as on its peers.",
 		metrics.ConvertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
 	degraded := prometheus.NewDesc(metrics.NamePrefix+"degraded", "1 while the node is much slower than its peers.", []string{"symptom"}, nil)

@@ -96,6 +96,16 @@ func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, 
 	return repository, err
 }
 
+// ProbeWrite stores and removes a file of the given node. A file that remains is harmless, and the next call replaces it.
+func (repository *Repository) ProbeWrite(nodeID uint32) error {
+	name := fmt.Sprintf("%s-%d", probeName, nodeID)
+	err := repository.writeMessage(name, repository.marker, repository.store.ReplaceFile)
+	if err == nil {
+		_ = repository.store.RemoveFile(name)
+	}
+	return err
+}
+
 // GetID returns the random number that every file of the repository has.
 func (repository *Repository) GetID() uint64 { return repository.marker.RepositoryId }
 

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/rpc"
+)
+
+// Only leaders write the ledger and the change files. A node whose writes have stopped while a peer's succeed therefore hands over
+// its leaderships. In an outage of the whole repository no peer succeeds, and nothing moves.
+
+const (
+	// overdueIntervalCount is the number of ledger intervals within which a leader writes a change file or a segment.
+	overdueIntervalCount = max(changeIntervalCount, idleRoundCount) + 1
+	probedPeerCount      = 8
+)
+
+var (
+	writeProbeMethod   = rpc.NewMethod[backuppb.WorkRequest, backuppb.WorkResponse](152)
+	writeFailureMethod = rpc.NewMethod[backuppb.WorkResponse, backuppb.WorkResponse](153)
+)
+
+// writeMonitor is what a node knows about its own and its peers' writes to the repository.
+type writeMonitor struct {
+	isRunning bool
+	// progressTime is the last monotonic time at which the node wrote a file, or had none to write.
+	progressTime time.Duration
+	// probe is the node's last probe, or nil.
+	probe *writeProbe
+	// peerOffset is the index of the first peer to ask.
+	peerOffset int
+	// failures has the last report of each node that cannot write. They are sent to the directory's leader.
+	failures map[identity.NodeID]nodeFailure
+}
+
+type writeProbe struct {
+	attachmentID uint64
+	// startTime is monotonic.
+	startTime  time.Duration
+	isFinished bool
+	err        error
+}
+
+type nodeFailure struct {
+	message string
+	// receiveTime is monotonic.
+	receiveTime time.Duration
+}
+
+func (service *Service) recordWrite() {
+	service.writeMonitor.progressTime = service.Loop.GetMonotonicTime()
+}
+
+// monitorWrites runs on every node while the cluster has a repository.
+func (task *task) monitorWrites() {
+	monitor := &task.writeMonitor
+	task.recordWrite()
+	for isRestricted := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
+		var failure error
+		switch hasWork := task.Directory.IsLeader() || task.changeWriter != nil && len(task.listLedShards()) > 0; {
+		case task.attachment.Status.IsFenced || task.IsRestoring() || !hasWork && !isRestricted:
+			task.recordWrite()
+		case !isRestricted && task.Loop.GetMonotonicTime()-monitor.progressTime < overdueIntervalCount*task.Tuning.LedgerInterval:
+		case task.canPeerWrite(): // The peers come first, so that the end of an outage restricts no node.
+			failure = task.probeWrite(0)
+		}
+		if failure != nil && !isRestricted {
+			task.Logger.Warn("this node cannot write to the backup repository, and hands over its leaderships", "error", failure)
+		}
+		isRestricted = failure != nil
+		task.Liveness.SetNoRepository(isRestricted)
+		if leader := identity.NodeID(task.SystemRoutes.Find(nil).GetLeaderNodeId()); isRestricted && leader != 0 {
+			writeFailureMethod.Notify(task.Endpoint, leader, &backuppb.WorkResponse{Error: convertError(failure)})
+		}
+	}
+	task.Liveness.SetNoRepository(false)
+	monitor.isRunning = false
+}
+
+// probeWrite returns the result of a write to the attached repository that began at most maxAge before the call.
+// It fails after one ledger interval. The node runs one probe at a time.
+func (task *task) probeWrite(maxAge time.Duration) error {
+	target, startTime := task.attachment, task.Loop.GetMonotonicTime()
+	if target == nil {
+		return errors.New("the repository was detached")
+	}
+	url := target.Status.Repository.Url
+	for now := startTime; now-startTime < task.Tuning.LedgerInterval; now = task.Loop.GetMonotonicTime() {
+		switch probe := task.writeMonitor.probe; {
+		case probe == nil || probe.isFinished && (probe.attachmentID != target.Id || probe.startTime < startTime-maxAge):
+			task.writeMonitor.probe = &writeProbe{attachmentID: target.Id, startTime: now}
+			task.startProbe(task.writeMonitor.probe, url, target.RepositoryId)
+		case probe.isFinished:
+			return probe.err
+		}
+		task.sleep(task.getPollInterval() / 4)
+	}
+	return fmt.Errorf("%s: a write has not finished within %s", url, task.Tuning.LedgerInterval)
+}
+
+func (service *Service) startProbe(probe *writeProbe, url string, repositoryID uint64) {
+	nodeID := uint32(service.Endpoint.GetNodeID())
+	service.startTask(func(task *task) {
+		opened, err := task.openRepository(url, repositoryID)
+		if err == nil {
+			err = addURL(url, task.runBlocking(func() error { return opened.ProbeWrite(nodeID) }))
+		}
+		if err == nil {
+			task.recordWrite()
+		}
+		probe.isFinished, probe.err = true, err
+	})
+}
+
+// canPeerWrite asks some peers to probe the repository. If none succeeds, the next call asks others.
+func (task *task) canPeerWrite() bool {
+	peers := slices.DeleteFunc(task.listActiveNodes(), func(node identity.NodeID) bool { return node == task.Endpoint.GetNodeID() })
+	if len(peers) == 0 {
+		return false
+	}
+	monitor, request := &task.writeMonitor, &backuppb.WorkRequest{RepositoryId: task.attachment.RepositoryId}
+	canWrite, _ := awaitResult(task, func(done func(bool, *pb.Error)) {
+		var once sync.Once
+		askedCount, failedCount := min(len(peers), probedPeerCount), 0
+		for index := range askedCount {
+			peer := peers[(int(task.Endpoint.GetNodeID())+monitor.peerOffset+index)%len(peers)]
+			writeProbeMethod.Call(task.Endpoint, peer, request, 2*task.Tuning.LedgerInterval, func(response *backuppb.WorkResponse, err error) {
+				if err == nil && response.Error == nil {
+					once.Do(func() { done(true, nil) })
+				} else if failedCount++; failedCount == askedCount {
+					done(false, nil)
+				}
+			})
+		}
+	})
+	if !canWrite {
+		monitor.peerOffset += probedPeerCount
+	}
+	return canWrite
+}
+
+func (service *Service) handleWriteProbe(_ identity.NodeID, request *backuppb.WorkRequest, respond func(*backuppb.WorkResponse)) {
+	service.startTask(func(task *task) {
+		if request.RepositoryId != task.attachment.GetRepositoryId() {
+			respond(&backuppb.WorkResponse{Error: pb.NewInvalidError("the repository %x is not attached", request.RepositoryId)})
+		} else {
+			respond(&backuppb.WorkResponse{Error: convertError(task.probeWrite(task.Tuning.LedgerInterval))})
+		}
+	})
+}
+
+func (service *Service) handleWriteFailure(node identity.NodeID, report *backuppb.WorkResponse, _ func(*backuppb.WorkResponse)) {
+	monitor := &service.writeMonitor
+	if monitor.failures == nil {
+		monitor.failures = map[identity.NodeID]nodeFailure{}
+	}
+	monitor.failures[node] = nodeFailure{report.Error.GetMessage(), service.Loop.GetMonotonicTime()}
+}
+
+// getNodeFailure names the nodes that have recently reported that they cannot write, with the error of the first. It is nil without any.
+func (service *Service) getNodeFailure() error {
+	failures, now := service.writeMonitor.failures, service.Loop.GetMonotonicTime()
+	maps.DeleteFunc(failures, func(_ identity.NodeID, failure nodeFailure) bool {
+		return now-failure.receiveTime > overdueIntervalCount*service.Tuning.LedgerInterval
+	})
+	nodes := slices.Sorted(maps.Keys(failures))
+	switch len(nodes) {
+	case 0:
+		return nil
+	case 1:
+		return fmt.Errorf("node %d cannot write to the repository: %s", nodes[0], failures[nodes[0]].message)
+	}
+	return fmt.Errorf("nodes %d cannot write to the repository; node %d: %s", nodes, nodes[0], failures[nodes[0]].message)
+}
