@@ -23,6 +23,8 @@ func TestIndexAndKnownIssuesFollowEachBugsState(t *testing.T) {
 	require.NotEmpty(t, paths)
 	knownIssues, index := readText(t, "docs/known-issues.md"), readText(t, "journal/bugs/README.md")
 	semantics := readText(t, "docs/semantics.md")
+	_, readmeSection, _ := strings.Cut(readText(t, "README.md"), "\n## Known issues\n")
+	require.NotContains(t, readmeSection, "\n## ", "the known issues are the README's last section")
 	statePattern := regexp.MustCompile(`(?m)^State: (open|partly fixed|unfixable|outside the fault model|fixed|refuted)$`)
 	for _, path := range paths {
 		match := statePattern.FindStringSubmatch(readText(t, path))
@@ -31,7 +33,8 @@ func TestIndexAndKnownIssuesFollowEachBugsState(t *testing.T) {
 		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+") | "+state+" |"), "the journal's index lacks %s as %s", path, state)
 		isOutside := state == "outside the fault model"
 		assert.True(t, !isOutside || strings.Contains(semantics, "(../"+path+")"), "the fault model lacks %s", path)
-		assert.Equal(t, state != "fixed" && state != "refuted" && !isOutside, strings.Contains(knownIssues, "(../"+path+")"),
-			"whether the known issues list %s, which is %s", path, state)
+		isOpen := state != "fixed" && state != "refuted" && !isOutside
+		assert.Equal(t, isOpen, strings.Contains(knownIssues, "(../"+path+")"), "whether the known issues list %s, which is %s", path, state)
+		assert.Equal(t, isOpen, strings.Contains(readmeSection, "("+path+")"), "whether the README lists %s, which is %s", path, state)
 	}
 }

@@ -381,3 +381,152 @@
 | [An edit between a purge's cutoff and its commit survives the purge](edit-survives-purge.md) | refuted |
 | [An import keeps the rows of a purge whose cutoff precedes the export](import-early-cutoff-survives.md) | refuted |
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](returned-cutoff-refused.md) | refuted |
+| [During a remount, receipts say that no backup has their rows](absent-mount-clears-receipts.md) | fixed |
+| [A stopped node delays the receipts of keys that it never held](absent-node-delays-other-receipts.md) | open |
+| [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | open |
+| [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | open |
+| [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
+| [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | open |
+| [All versions of one key go into one change file](change-file-unbounded.md) | open |
+| [A voter that missed the end of a merge gets a later child as unproven](child-after-missed-merge-unproven.md) | open |
+| [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | open |
+| [A copy of a cluster wrote to the original's repository](cloned-cluster-writes-repository.md) | fixed |
+| [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
+| [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
+| [One page of a count blocks a span with a rate limit](count-blocks-limited-tenant.md) | open |
+| [A voter that reaches no other voter of a shard uses no relay](cut-off-voter-never-relays.md) | fixed |
+| [An abandoned attempt of an import fills keys that were purged after it](delayed-import-fills-purged-key.md) | fixed |
+| [An abandoned attempt of a load stores rows that the call reported as sealed](delayed-load-after-seal.md) | fixed |
+| [A purge with several preconditions passes the size limit on a deposed leader's rows](deposed-leader-skips-size-check.md) | fixed |
+| [A node that is cut off from a shard uses no relay if one of its voters is its peer](down-peer-disables-relay.md) | fixed |
+| [An empty `endpoint` sends the backups to Amazon S3](empty-endpoint-selects-aws.md) | fixed |
+| [An erased person's words stay in the receipt, and return with a restore](erased-person-words-remain.md) | fixed |
+| [A restored held purge was reported as erased at a time before the restore](erased-time-before-restore.md) | fixed |
+| [The recipe for erasing one person deletes other people's messages](erasing-person-deletes-other-messages.md) | fixed |
+| [An expired stream returns to the catalog, and is then reported missing](expired-stream-reported-missing.md) | fixed |
+| [`import` refuses an export that has an origin before March 1973](export-of-early-origin-not-importable.md) | fixed |
+| [A finalization that fails halfway keeps some nodes from rolling back](failed-finalization-blocks-rollback.md) | open |
+| [Steady consumers of a backlog are evicted, and repeat the same rows](feed-eviction-livelock.md) | open |
+| [An open feed stays silent after a restore at the same addresses](feed-hangs-after-restore.md) | fixed |
+| [A client's write commits below a timestamp that it has received from its feed](feed-timestamp-not-ordered.md) | fixed |
+| [Idle feeds take the memory of all calls](feeds-block-imports.md) | open |
+| [`recover finish` refused a restore that had just completed](finish-refuses-completed-restore.md) | fixed |
+| [The loss of a stream's first change file goes unnoticed](first-change-file-missing.md) | fixed |
+| [The first scan after a restart or split precedes the visibility index](first-scan-outruns-index.md) | open |
+| [A full repository never expires a file again](full-repository-never-expires.md) | fixed |
+| [A legal hold with a future timestamp ruins every backup](future-hold-ruins-backups.md) | fixed |
+| [One 404 for an intact change file becomes a permanent gap](gateway-404-permanent-gap.md) | fixed |
+| [A `given_up` purge from the ledger lost its name](given-up-name-lost.md) | fixed |
+| [The erasure metric omitted a `given_up` purge from the ledger](given-up-purge-not-counted.md) | fixed |
+| [The rerun of a batch whose puts a restore had lost answered `Already run`](half-applied-batch.md) | fixed |
+| [Another user's hold turns a feed's history error into a denial](held-feed-permission-denied.md) | fixed |
+| [The first scan reads every loaded row that a purge hides](hidden-loaded-rows-slow-first-scan.md) | open |
+| [HTTP connections are charged to no memory budget](http-connections-uncharged.md) | open |
+| [Detaching does not free a cluster from a hung mount](hung-mount-survives-detach.md) | fixed |
+| [The container image has no root certificates](image-lacks-root-certificates.md) | fixed |
+| [Returning a tenant to an export left it empty without a word](import-applies-undone-purge.md) | fixed |
+| [`import` advised an as-of time that returned deleted rows](import-hint-skips-deletions.md) | fixed |
+| [A refused or unrelated import ended a tenant's retention](import-undo-stops-policy.md) | fixed |
+| [A node that has just joined refuses counters and feeds for good](joining-node-refuses-features.md) | fixed |
+| [An add between a purge's cutoff and its commit keeps the purged adds in the counter](known-counter-keeps-purged-adds.md) | unfixable |
+| [The rerun of an interrupted purge by key removed a newer row](known-key-purge-rerun.md) | fixed |
+| [A recovery keeps an exemption in only some of its shards, and the enclosing policy removes exempt rows](known-recovery-splits-retention-change.md) | fixed |
+| [A scheduled base that outlasts `--history` never finishes](known-scheduled-base-never-finishes.md) | fixed |
+| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | open |
+| [The ledger recorded a policy without its earlier exemption](ledger-has-policy-without-exemption.md) | fixed |
+| [The ledger keeps a seal or policy that was removed](ledger-keeps-removed-seal.md) | fixed |
+| [The backups' ledger stops while the directory is unavailable](ledger-needs-directory.md) | open |
+| [A recovery replaces a live shard by a merged one that has an old lineage](lineage-discards-merged-shard.md) | fixed |
+| [A recovery that loses nothing gives up the purges of a merged shard with an old lineage](lineage-gives-up-erased.md) | fixed |
+| [A listing that overlaps two uploads drops the first from the catalog](listing-race-drops-change-file.md) | fixed |
+| [A live restore stopped midway when its time left the history](live-restore-outlasts-history.md) | fixed |
+| [Over 1,000 undone purges made every live restore of their span fail](live-restore-over-1000-undone.md) | fixed |
+| [The manual's live undo reverted the edits before the purge](live-undo-reverts-edits.md) | fixed |
+| [Loads commit after a revocation of `read`, `range-delete` or `admin`](load-outlives-revocation.md) | fixed |
+| [After a merge, a load may not wait for the receipt of a purge of the source's keys](load-skips-receipts-after-merge.md) | fixed |
+| [A loss of the logs after a merge also loses the source's old rows](lost-log-after-merge.md) | fixed |
+| [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | open |
+| [A merge freezes a source that is written faster than it is copied](merge-freezes-busy-source.md) | partly fixed |
+| [A merge loses a loaded row if the source's leader changes during the copy](merge-loses-restored-row.md) | fixed |
+| [A merge moves the rows of a shard into one with fewer voters](merge-lowers-voter-count.md) | open |
+| [After a split and a merge, a scan returns purged rows from the page cache](merge-revives-cached-page.md) | fixed |
+| [The recipe for an online migration resets counters](migration-resets-counters.md) | fixed |
+| [A name with a client's explicit cutoff accepted any other cutoff](name-reused-with-other-cutoff.md) | fixed |
+| [A tenant's 1,000 undone purges kept a purge of its neighbors from being undone](neighbor-marks-defeat-undo.md) | fixed |
+| [The recipe for offboarding leaves the words of the tenant's messages](offboarding-leaves-author-entries.md) | fixed |
+| [A decommissioned node of an earlier release forwards an add as an empty put](old-release-forwards-after-finalize.md) | fixed |
+| [The waits of release 0.7.0 confirmed a purge that the ledger lacked](old-wait-skips-ledger.md) | fixed |
+| [A panic loses the queued log records](panic-loses-log-records.md) | open |
+| [An undo for one tenant made later restores return another tenant's purged rows](partial-undo-restores-other-tenant.md) | fixed |
+| [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | open |
+| [One tenant's retention policies make a shard refuse every other user's seals and policies](policies-block-other-tenants.md) | fixed |
+| [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | open |
+| [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | open |
+| [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
+| [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | open |
+| [A Python feed never leaves a node that refuses it while another thread calls that node](python-busy-client-pins-feed.md) | fixed |
+| [A tenant at its rate limit fires the alert for overload](rate-limit-overload-alert.md) | fixed |
+| [A tenant stops the cluster's backup by taking the name of its hold](reader-takes-backup-hold-name.md) | fixed |
+| [A receipt expired while a stopped node held its rows again](receipt-expires-during-restored-disk.md) | fixed |
+| [`recover` excludes a running node that has a new address](recover-excludes-moved-node.md) | open |
+| [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | open |
+| [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
+| [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | open |
+| [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | open |
+| [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |
+| [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | open |
+| [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
+| [A refused undo left its purge `undone`](refused-undo-marks-purge.md) | fixed |
+| [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
+| [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | fixed |
+| [A refused cross-shard batch takes nodes that are short of CPU beyond their memory](resent-batch-memory.md) | open |
+| [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | open |
+| [Less than `--keep` minus `--every` is restorable](restorable-period-too-short.md) | fixed |
+| [After a restore, the rerun of a purge that the ledger lacked removed newer rows](restore-drops-claim.md) | fixed |
+| [A restore freed the name of a purge that a released hold had delayed](restore-drops-kept-name.md) | fixed |
+| [A restore had rows newer than its seals and policies, and removed exempt rows](restore-drops-later-seal-and-exemption.md) | fixed |
+| [A restore downloads 64 change files at once, whatever their size](restore-exceeds-memory.md) | open |
+| [`backup restore` exited with "not applied" after it had restored the cluster](restore-exits-denied-after-success.md) | fixed |
+| [A restore keeps every version of one key in memory](restore-hot-key-memory.md) | open |
+| [A restore made a purged key a shard's bound](restore-splits-at-purged-key.md) | fixed |
+| [A restore's time grows with the square of the changes](restore-time-quadratic.md) | open |
+| [A restore made a cluster without backups unless asked otherwise](restore-without-take-over-confirms-purges.md) | fixed |
+| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | open |
+| [A shorter `--keep` deletes every base at once](shorter-keep-removes-all-backups.md) | fixed |
+| [The size check of a purge uses no relay](size-check-not-relayed.md) | fixed |
+| [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
+| [A node that catches up across a merge and later splits exits](snapshot-races-lagging-split.md) | fixed |
+| [A restore of a span installed a policy outside it, without the exemptions](span-restore-widens-policy.md) | fixed |
+| [After a split inside a busy channel, posts with an add starve](split-channel-starves-posts.md) | fixed |
+| [A split stops every shard if a busy client has one unanswered write](split-stalls-cluster.md) | fixed |
+| [`--allow-stale` failed for good if the source wrote more files](stale-restore-fails-while-source-runs.md) | fixed |
+| [`--allow-stale` divided the batches of healthy shards](stale-restore-splits-batches.md) | fixed |
+| [A stale restore applied the purges of the policy that it undid](stale-undo-of-policy-loses-rows.md) | fixed |
+| [`status` says `AVAILABLE` while a restore keeps every shard closed](status-available-while-closed.md) | fixed |
+| [`status --check` passes while a shard of receipts has no quorum](status-ignores-system-shard.md) | fixed |
+| [One cut link makes `status` report a shard that serves as unavailable](status-unavailable-for-cut-link.md) | fixed |
+| [A successor's nodes use the default purge limits until its directory has served](successor-ignores-limits.md) | fixed |
+| [A predecessor's later files returned rows that its successor had purged](successor-purge-precedes-backup.md) | fixed |
+| [After a recovery, nodes refuse counters, timestamp keys and feeds as invalid](successor-refuses-counters.md) | fixed |
+| [A system shard's bound outlives the receipt that it names](system-bound-outlives-receipt.md) | open |
+| [A take-over never fenced a writer that appended faster than it read](take-over-livelock.md) | fixed |
+| [A take-over shortened a legal hold for all later restores](take-over-shortens-legal-hold.md) | fixed |
+| [After a take-over, a restore returned the history that had been rolled back](take-over-unprotected-writes.md) | fixed |
+| [The tutorial's retention policy removes the members of other channels](tutorial-retention-removes-members.md) | fixed |
+| [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | open |
+| [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | open |
+| [TypeScript seals a span under a random name if the name is undefined](typescript-undefined-seal-name.md) | fixed |
+| [One S3 request without a response stops a node's change files for a minute](unanswered-upload-loses-writes.md) | fixed |
+| [One object that cannot be deleted stops the expiry of the others](undeletable-object-stops-expiry.md) | fixed |
+| [A paused node marked purges undone after the revocation had succeeded](undo-mark-outlives-revocation.md) | fixed |
+| [`--undo NAME` restored no row of a purge that had been given up and repeated](undo-name-misses-given-up-purge.md) | fixed |
+| [Undoing a policy's latest purge returned the rows of its earlier ones](undo-of-replacing-receipt.md) | fixed |
+| [One tenant's marks made another tenant's undo time out](undo-reads-all-tenants-marks.md) | fixed |
+| [A user without `write` marked a purge undone](undo-without-write.md) | fixed |
+| [A running policy removed the rows of its undone purge again](undone-policy-purge-removed-again.md) | fixed |
+| [After an undo, each lookup of a restored row walks the later tombstones](undone-purge-slows-scans.md) | open |
+| [A base that a node writes under an absent mount is published](unmounted-base-published.md) | fixed |
+| [`backup verify` continues in the catalog of an earlier command](verify-continues-in-old-catalog.md) | fixed |
+| [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
+| [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
+| [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | open |
