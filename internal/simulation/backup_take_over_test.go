@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -16,6 +17,7 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -143,6 +145,18 @@ func TestDefaultRestoreIsRefusedWhileASuccessorHasNoBase(t *testing.T) {
 	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
 	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
 	require.Equal(t, source.scanAllRows(), target.scanAllRows())
+}
+
+func TestChangeFilesCoverASuccessorThatHasNoBase(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySource(t)
+	source.failOwnBases(func() uint64 { return source.successor.plan.GetSuccessorId() })
+	source.giveUp(func() {}, source.machines[:2], source.machines[2:])
+	source.putKeys(2)
+	source.waitForAllWrites()
+	target := source.startNextCluster()
+	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+	assert.Equal(knownbug.ExpectFailure(t, "successor-unprotected-writes"), source.scanAllRows(), target.scanAllRows())
 }
 
 func TestHoldThatATakeOverHasShortenedReturnsWithALaterBase(t *testing.T) {
