@@ -55,7 +55,7 @@ Loop utilization would not serve, because pacing makes it nearly independent of 
 
 ## Purged boundaries
 
-A shard marks its start key when a cross-shard purge covers it, or a split falls inside a tombstone. Removing the key at once would copy the purged history,
+A shard marks its start key when [a deletion touches it](purged-bounds.md#which-bounds-go), or a split falls inside a tombstone. Removing the key at once would copy the purged history,
 and the target would split inside it again. So the removal waits for the GC threshold. `erased` [waits for it](purged-bounds.md).
 
 ## Measurements

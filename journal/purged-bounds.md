@@ -28,6 +28,22 @@ These were reasoned, not measured.
 
 The progress of steps 3 and 4 is in memory, so a restart repeats the last rewrite.
 
+## Which bounds go
+
+Until cluster version 4, only cross-shard purges marked a bound, and a row in the purged span, a hold or a load job cancelled the removal. Each exception
+kept some key after `erased`, and each lasting refusal of the merge kept a purge from being erased. One rule replaced them:
+
+> After `erased`, a bound that a deletion touched is a prefix of a remaining row, or of a bound of a seal, policy, hold or load job.
+
+- Any point or range delete of keys with the start key as a prefix marks it. The mark keeps the lowest timestamp.
+- When the GC threshold passes the mark, the leader reads the first row. If that has the prefix, it clears the deletions through the time of its read.
+  An exact comparison with the mark, as before, would never succeed under constant deletes.
+- Otherwise it splits at the shortest prefix of that row above the bound, and at the nearest bounds of holds and jobs. Only the empty part merges.
+  After one such split it merges newer rows too, because descending keys would refill each empty part.
+- A seal, policy, hold or job with the prefix only suspends the mark, so the bound goes after a legal hold's release.
+- An automatic split takes a prefix of a visible row, and marks its child for the deletions since that read.
+- Version 4 marks every automatic bound of a shard that has had a deletion. System shards keep the earlier marks.
+
 ## Costs
 
 Such a purge takes one history, the system history, one or two steps of the GC threshold and about 10 s: 9 hours with the defaults.
@@ -50,6 +66,6 @@ Spans with many more bounds were not measured.
 
 ## What testing found
 
-- Three of 600 seeds never reported an erasure: a hold or a load job covered only one of the two shards, so they could not merge. No purge waits for such a merge.
+- Three of 600 seeds never reported an erasure: a hold or a load job covered only one of the two shards, so they could not merge. At first no purge waited for such a merge; now the shards split at its bounds.
 - With a deadline of 20 s, the key was gone after 13 s and the receipt changed after 23 s. Each stage waited for the next report, and the first split for five samples of the load.
   A stage now sends its report at once, and that split needs one sample.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/merge"
@@ -26,10 +27,23 @@ func (directory *Directory) newMergeService() *merge.Service {
 		Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		Routes: options.Routes, SystemRoutes: options.SystemRoutes,
 		RecoveryTimestamp: hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp()),
+		GetMergeSequence:  directory.getMergeSequence, SplitAtKey: directory.SplitShard, GetWatermarks: directory.GetWatermarks,
+		IsDestroyed: func(node identity.NodeID) bool {
+			return directory.GetNode(node).GetState() == pb.NodeState_NODE_STATE_DESTROYED
+		},
 		CheckOffer: func(target identity.ShardID, offer *mergepb.Offer) *pb.Error {
 			return directory.balancer.CheckMergeOffer(target, offer)
 		},
 	})
+}
+
+// getMergeSequence returns the sequence of the shard's record if that includes the last merge of descriptor, or zero.
+func (directory *Directory) getMergeSequence(descriptor *pb.ShardDescriptor) uint64 {
+	record := directory.catalog.Get(catalog.GetShardKey(descriptor.GetShardID()))
+	if record.GetShard().GetGeneration() < descriptor.MergeGeneration {
+		return 0
+	}
+	return record.GetSequence()
 }
 
 // MergeShard merges source into the shard before it, and waits up to mergeWaitTime for this node's routes to show that.

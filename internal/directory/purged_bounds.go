@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 
-	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -43,6 +42,8 @@ type boundKey struct {
 }
 
 type boundProgress struct {
+	// span is that of the replica during the pass.
+	span keyspan.Span
 	// recordSequence is that of the first record of the shard without the bound that this process has seen, or zero.
 	recordSequence uint64
 	// gcThreshold is that of the first checkpoint after the merge that this process has seen, or zero.
@@ -88,7 +89,7 @@ func (eraser *boundEraser) updateLimits() {
 	previousRequest, previousErasedThrough := eraser.requestedTimestamp, eraser.erasedThrough
 	eraser.progress, eraser.requestedTimestamp, eraser.isOutdated = map[boundKey]*boundProgress{}, 0, false
 	for _, local := range store.AppendReplicas(nil) {
-		pass.limitMarkedBound(local.GetState())
+		pass.limitMarkedBound(local)
 		for _, bound := range local.GetState().RemovedBounds {
 			pass.eraseFromReplica(local, bound)
 		}
@@ -106,17 +107,18 @@ func (eraser *boundEraser) updateLimits() {
 	}
 }
 
-// limitMarkedBound covers the time before the merge. No purge waits for a merge that a hold or a load job prevents.
-func (pass *boundPass) limitMarkedBound(state *shard.State) {
+// limitMarkedBound covers the time before the merge.
+func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
+	state := local.GetState()
 	commit, span := hlc.Timestamp(state.Boundary.GetPurgeTimestamp()), state.Descriptor.GetKeySpan()
 	if commit == 0 || pass.options.Tuning.DisableMerges || state.Descriptor.GetShardID().IsSystem() ||
-		!version.RemovedBounds.IsEnabled(state.ClusterVersion) {
+		!version.RemovedBounds.IsEnabled(state.ClusterVersion) || state.IsStartKeyStoredByRule(pass.options.Store.Erasure.GetPolicy()) {
 		return
 	}
-	policy, previous := pass.options.Store.Erasure.GetPolicy(), pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
-	merged := keyspan.Span{Start: previous.Start, End: span.End} // The stored watermarks must not have the bound either.
-	if policy.ClipTo(previous).HasSameEffect(policy.ClipTo(span)) && !pass.builder.IsLagging(policy.GetHeldTimestamp(merged)) {
-		pass.builder.AddSpan(merged, commit-1)
+	previous := pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
+	pass.builder.AddSpan(keyspan.Span{Start: previous.Start, End: span.End}, commit-1) // The stored watermarks must not have the bound either.
+	if !local.IsLeader() && commit <= state.GCThreshold && pass.builder.IsLagging(commit) {
+		pass.Merges.ReportBoundaryMark(state)
 	}
 }
 
@@ -126,7 +128,7 @@ func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.R
 	if pass.cluster.GetLowestIn(state.Descriptor.GetKeySpan()) >= timestamp {
 		return
 	}
-	progress := pass.keepProgress(boundKey{id, bound.Timestamp})
+	progress := pass.keepReplicaProgress(boundKey{id, bound.Timestamp}, state.Descriptor.GetKeySpan())
 	isMergeOpen := timestamp == hlc.MaxTimestamp
 	if !isMergeOpen && progress.cleanupNumber == 0 && pass.eraseFromCheckpoint(local, timestamp, progress) {
 		progress.cleanupNumber = pass.startedCleanupCount + 1
@@ -167,9 +169,10 @@ func (pass *boundPass) eraseFromCheckpoint(local *replica.Replica, timestamp hlc
 
 // requestClusterErasure asks every node to erase bound, once the directory has replaced the rows with it. It reports whether all have.
 func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.RemovedBound, progress *boundProgress) bool {
-	record := pass.catalog.Get(catalog.GetShardKey(state.Descriptor.GetShardID()))
-	if progress.recordSequence == 0 && record.GetShard().GetGeneration() >= state.Descriptor.MergeGeneration {
-		progress.recordSequence = record.GetSequence()
+	if bound.IsRecorded { // A child or a new replica would see only a later record, and so begin the wait again.
+		progress.recordSequence = bound.Timestamp
+	} else if progress.recordSequence == 0 {
+		progress.recordSequence = pass.getMergeSequence(state.Descriptor)
 	}
 	if progress.recordSequence == 0 {
 		return false
@@ -209,6 +212,22 @@ func (pass *boundPass) keepProgress(key boundKey) *boundProgress {
 	}
 	pass.progress[key] = progress
 	return progress
+}
+
+// keepReplicaProgress starts a new child with the progress of its parent, whose files it shares. Otherwise frequent splits would
+// each begin the work again.
+func (pass *boundPass) keepReplicaProgress(key boundKey, span keyspan.Span) *boundProgress {
+	previous := pass.previousProgress[key]
+	if previous == nil {
+		for parentKey, parent := range pass.previousProgress { // The spans of one pass are disjoint, so at most one matches.
+			if parentKey.shardID != 0 && parentKey.timestamp == key.timestamp && parent.span.ContainsSpan(span) {
+				previous = parent
+			}
+		}
+	}
+	progress := *cmp.Or(previous, &boundProgress{})
+	progress.span, pass.progress[key] = span, &progress
+	return &progress
 }
 
 func (pass *boundPass) requestCleanup(progress *boundProgress) {

@@ -6,11 +6,14 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // checkShard reports why the shard of leader cannot be the target or the source of a new merge.
@@ -24,7 +27,7 @@ func (service *Service) checkShard(leader *replica.Replica) *pb.Error {
 		return newConflict("shard %d has cluster version %d, and merges need %d", id, state.ClusterVersion, version.ShardMerges)
 	case state.Merge != nil || service.targets[id] != nil || len(state.PendingSplits) > 0:
 		return newConflict("shard %d has not finished a split or merge", id)
-	case !leader.IsReplicatedToAll(0):
+	case !leader.IsReplicatedToAll(0, service.IsDestroyed):
 		return newConflict("a replica of shard %d is down, unverified or moving", id)
 	case leader.HasFullDisk():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot merge while the disk of a replica is full", id)
@@ -33,6 +36,19 @@ func (service *Service) checkShard(leader *replica.Replica) *pb.Error {
 		return newRefusal("shard %d has a hold on history that is due for erasure", id)
 	case state.GCPolicy == nil || state.GCThreshold < erasureTarget:
 		return newConflict("the GC threshold of shard %d is %d, behind the erasure target %d", id, state.GCThreshold, erasureTarget)
+	}
+	return nil
+}
+
+// checkDrainProgress fails if a write or a receipt has kept the shard from draining for longer than stepTimeout. It then waits for
+// a failed shard rather than for slow log rounds, so a drain would refuse cross-shard writes in vain.
+func (service *Service) checkDrainProgress(state *shard.State, awaitsReceipts bool) *pb.Error {
+	oldest := state.GetUnresolvedWatermark()
+	if awaitsReceipts && len(state.Receipts) > 0 {
+		oldest = min(oldest, hlc.Timestamp(state.Receipts[0].GetLogTimestamp()))
+	}
+	if oldest < service.Clock.GetPhysicalTime().Add(-stepTimeout) {
+		return newRefusal("shard %d has had an unresolved write or an unpublished receipt for over %s", state.Descriptor.Id, stepTimeout)
 	}
 	return nil
 }
@@ -73,12 +89,19 @@ func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescript
 }
 
 // prepareVoter starts the rewrite that would otherwise block the apply of BEGIN, and fails until none is needed.
+// From BEGIN on, the tree's erasure watermark also stands for the source's keys, so it must not be below the reported one.
 func (service *Service) prepareVoter(id identity.ShardID) *pb.Error {
 	voter := service.Store.FindReplica(id)
 	if voter == nil {
 		return newRefusal("node %d has no running replica of shard %d", service.NodeID, id)
 	}
 	machine := voter.GetMachine()
+	source := service.getRoutes(id.IsSystem()).FindSegment(voter.GetState().Descriptor.End).Span
+	extended := watermark.MakeUnlimited()
+	extended.Lagging = []watermark.Span{{Span: source, Timestamp: machine.GetTree().GetErasedThrough()}}
+	if erasedThrough := extended.GetLowestBelow(service.GetWatermarks()); erasedThrough != hlc.MaxTimestamp && !id.IsSystem() {
+		return newConflict("node %d has erased shard %d through %d, which is below the watermark of the next shard", service.NodeID, id, erasedThrough)
+	}
 	if !machine.GetTree().HasKeysPastEnd() {
 		return nil
 	}

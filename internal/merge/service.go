@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // callTimeout limits one call to a leader or a voter, with its retries.
@@ -49,6 +50,14 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// RecoveryTimestamp is the start of the cluster if a recovery has founded it, or zero.
 	RecoveryTimestamp hlc.Timestamp
+	// GetMergeSequence returns the sequence of the directory's record of a shard once that has its last merge, and zero before.
+	GetMergeSequence func(*pb.ShardDescriptor) uint64
+	// SplitAtKey splits the data shard that holds key, on any node.
+	SplitAtKey func(key []byte, done func(*pb.Error))
+	// GetWatermarks returns the erasure watermarks that the cluster has reported.
+	GetWatermarks func() watermark.Map
+	// IsDestroyed reports whether an operator has declared the node's disk destroyed.
+	IsDestroyed func(identity.NodeID) bool
 	// CheckOffer reports why the policy refuses to merge a source into target.
 	CheckOffer func(target identity.ShardID, offer *mergepb.Offer) *pb.Error
 }
@@ -67,12 +76,17 @@ type Service struct {
 	targets map[identity.ShardID]*target
 	// trimming holds the replicas whose tables are being rewritten for a merge.
 	trimming map[identity.ShardID]bool
-	stats    Stats
+	// boundarySplitKeys has, for a shard that this node leads, the key at which PlanBoundaryRemoval has asked to split it.
+	boundarySplitKeys map[identity.ShardID][]byte
+	stats             Stats
 }
 
 // New registers the handlers of a Service, before the loop runs.
 func New(options Options) *Service {
-	service := &Service{Options: options, targets: map[identity.ShardID]*target{}, trimming: map[identity.ShardID]bool{}}
+	service := &Service{
+		Options: options, targets: map[identity.ShardID]*target{}, trimming: map[identity.ShardID]bool{},
+		boundarySplitKeys: map[identity.ShardID][]byte{},
+	}
 	leaderMethod.Handle(options.Endpoint, service.handleLeaderRequest)
 	voterMethod.Handle(options.Endpoint, service.handleVoterRequest)
 	options.Store.SetMergeCheckpointQuery(service.queryMergeCheckpoint)
@@ -114,7 +128,10 @@ func (service *Service) observeLeaderState(id identity.ShardID, state *shard.Sta
 	}
 }
 
-func (service *Service) observeLeadershipLost(id identity.ShardID) { delete(service.targets, id) }
+func (service *Service) observeLeadershipLost(id identity.ShardID) {
+	delete(service.targets, id)
+	delete(service.boundarySplitKeys, id)
+}
 
 func (service *Service) getRoutes(isSystem bool) *routing.Cache {
 	if isSystem {
@@ -186,6 +203,8 @@ func (service *Service) handleLeaderRequest(_ identity.NodeID, request *mergepb.
 		service.readSource(local, request.Read, finish)
 	case request.Release != nil:
 		service.releaseSource(local, request.Release, fail)
+	case request.MarkTimestamp != 0:
+		adoptBoundaryMark(local, request, fail)
 	default:
 		fail(newRefusal("node %d does not know the operation of a merge request", service.NodeID))
 	}

@@ -80,7 +80,7 @@ func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, 
 		leader.RequestCheckpoint()
 		fail(newConflict("shard %d still stores the copy of a cancelled merge", id))
 	case read.Freezes && !state.IsFrozen() && !leader.DrainCommands(drainDuration), read.Freezes && len(state.Receipts) > 0:
-		fail(newConflict("shard %d has an unresolved write or an unpublished receipt", id))
+		fail(cmp.Or(service.checkDrainProgress(state, true), newConflict("shard %d has an unresolved write or an unpublished receipt", id)))
 	case read.Freezes && !state.IsFrozen():
 		// The timestamp tells a freeze from one before a recovery.
 		freeze := &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_FREEZE, Id: read.Merge.Id, AfterTimestamp: read.Merge.Id}

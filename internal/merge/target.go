@@ -18,12 +18,12 @@ const (
 	// maxActiveCount bounds the merges that one node drives at a time.
 	maxActiveCount = 4
 	// From minOutpacedPassCount passes on, one that is no smaller than the previous one shows that the source's writes keep up
-	// with the copy. The source then freezes.
+	// with the copy. The merge is then given up.
 	minOutpacedPassCount = 4
 	// No voter of the target lags by more than maxVoterLag chunks. At the freeze, each has logged all of them.
 	maxVoterLag = 16
-	// drainDuration is how long the shards refuse cross-shard writes while they wait for the unresolved ones.
-	drainDuration = 200 * time.Millisecond
+	// drainDuration is how long a shard refuses cross-shard writes after each poll for the unresolved ones.
+	drainDuration = 2 * maxPollInterval
 	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
 	// after prepareTimeout for the rewrite of shared tables.
 	minPollInterval = 2 * time.Millisecond
@@ -88,18 +88,23 @@ func (target *target) callSource(key []byte, request *mergepb.LeaderRequest, don
 	})
 }
 
-// callVoters sends request once to each replica of descriptor. done gets one of the failures, if any.
+// callVoters sends request once to each replica of descriptor that is not on a destroyed node. done gets one of the failures, if any.
 func (target *target) callVoters(descriptor *pb.ShardDescriptor, request *mergepb.VoterRequest, done func(*pb.Error)) {
 	var failure *pb.Error
-	remainingCount := len(descriptor.Replicas)
-	for _, member := range descriptor.Replicas {
-		callNode(target.Service, voterMethod, member.GetNode(), request, func(response *mergepb.Response) {
-			failure, remainingCount = cmp.Or(failure, response.Error), remainingCount-1
-			if remainingCount == 0 && !target.isStopped() {
-				done(failure)
-			}
-		})
+	remainingCount := 1
+	handleResponse := func(response *mergepb.Response) {
+		failure, remainingCount = cmp.Or(failure, response.Error), remainingCount-1
+		if remainingCount == 0 && !target.isStopped() {
+			done(failure)
+		}
 	}
+	for _, member := range descriptor.Replicas {
+		if !target.IsDestroyed(member.GetNode()) {
+			remainingCount++
+			callNode(target.Service, voterMethod, member.GetNode(), request, handleResponse)
+		}
+	}
+	handleResponse(&mergepb.Response{})
 }
 
 func (target *target) proposeStep(step *shardpb.MergeStep, onSuccess func(), onFailure func(*pb.Error)) {
@@ -148,6 +153,10 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		if failure == nil && (added.isStopped() || source.GetId() != offer.ShardId) {
 			failure = newConflict("shard %d or the next one has changed", state.Descriptor.Id)
 		}
+		// The source of a purged bound has split its rows off, and only this merge lets the purge be erased.
+		if failure == nil && state.Descriptor.CountVoters() < source.CountVoters() && offer.Reason != mergepb.Reason_REASON_PURGED_BOUNDARY {
+			failure = newRefusal("shard %d has %d voters, and the previous one has only %d", source.Id, source.CountVoters(), state.Descriptor.CountVoters())
+		}
 		done(failure)
 		switch {
 		case failure == nil:
@@ -185,24 +194,27 @@ func (target *target) beginMerge(source *pb.ShardDescriptor) {
 // copyChunk logs the source's next chunk. Once a pass has needed only one, it first drains the target and freezes the source.
 func (target *target) copyChunk() {
 	state, cursor := target.leader.GetState(), target.cursor
+	isCaughtUp := cursor.Through == 0 && target.passChunkCount == 1
 	isOutpaced := target.passCount >= minOutpacedPassCount && target.passChunkCount >= target.previousPassChunkCount
-	isCaughtUp := cursor.Through == 0 && (target.passChunkCount == 1 || isOutpaced)
-	read, timeout := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}, stepTimeout
+	if cursor.Through == 0 && !isCaughtUp && isOutpaced {
+		target.abandonMerge(newConflict("pass %d has copied %d chunks and the previous one %d, so the source's writes keep up with the copy",
+			target.passCount, target.passChunkCount, target.previousPassChunkCount))
+		return
+	}
+	read := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}
 	requiredIndex := target.chunkIndexes[0]
 	if read.Freezes {
 		requiredIndex = slices.Max(target.chunkIndexes)
 	}
-	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(requiredIndex) || target.leader.HasFullDisk()) {
-		target.repeatStep(target.copyChunk, timeout, newConflict("a replica of the target is down, lags or has a full disk"))
+	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(requiredIndex, target.IsDestroyed) || target.leader.HasFullDisk()) {
+		target.repeatStep(target.copyChunk, stepTimeout, newConflict("a replica of the target is down, lags or has a full disk"))
 		return
 	}
 	if read.Freezes {
 		if target.freezeTime == 0 {
 			target.freezeTime, target.waitTime = target.Loop.GetMonotonicTime(), 0
 		}
-		timeout = drainDuration
-		if !target.leader.DrainCommands(drainDuration) {
-			target.repeatStep(target.copyChunk, timeout, newConflict("the target has an unresolved write"))
+		if !target.drainTarget(target.copyChunk) {
 			return
 		}
 		// Until the decision, a write that needs the frozen source would keep the target from finishing.
@@ -211,7 +223,7 @@ func (target *target) copyChunk() {
 	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
 		switch step := response.Step; {
 		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT:
-			target.repeatStep(target.copyChunk, timeout, response.Error)
+			target.repeatStep(target.copyChunk, stepTimeout, response.Error)
 		case response.Error != nil:
 			target.abandonMerge(response.Error)
 		case step.Kind == shardpb.MergeStep_KIND_FINISH:
@@ -243,9 +255,21 @@ func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 	target.scheduleStep(delay, target.copyChunk)
 }
 
+// drainTarget reports whether the target has no unresolved write. Otherwise it repeats step or gives up the merge.
+func (target *target) drainTarget(step func()) (isDrained bool) {
+	if target.leader.DrainCommands(drainDuration) {
+		return true
+	}
+	if failure := target.checkDrainProgress(target.leader.GetState(), false); failure != nil {
+		target.abandonMerge(failure)
+	} else {
+		target.repeatStep(step, stepTimeout, newConflict("the target has an unresolved write"))
+	}
+	return false
+}
+
 func (target *target) finishMerge(finish *shardpb.MergeStep) {
-	if !target.leader.DrainCommands(drainDuration) {
-		target.repeatStep(func() { target.finishMerge(finish) }, drainDuration, newConflict("the target has an unresolved write"))
+	if !target.drainTarget(func() { target.finishMerge(finish) }) {
 		return
 	}
 	source, _, err := shard.ReadFrozenState(finish.SourceMetadata)
@@ -282,9 +306,7 @@ func (target *target) settleMerge() {
 	target.leader.ResumeCommands()
 	merge := target.leader.GetState().Merge
 	scheduleRetry := func(*pb.Error) { target.scheduleStep(maxPollInterval/4, target.settleMerge) }
-	forgetMerge := func() {
-		target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_FORGET, Id: merge.Id}, target.settleMerge, scheduleRetry)
-	}
+	forgetMerge := func() { target.forgetMerge(merge.Id, scheduleRetry) }
 	switch merge.GetPhase() {
 	case shard.MergeCopying:
 		target.proposeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_CANCEL, Id: merge.Id}, func() {
@@ -304,4 +326,21 @@ func (target *target) settleMerge() {
 	default:
 		target.stopMerge()
 	}
+}
+
+// forgetMerge logs FORGET. If the merge has removed a marked key, the step's timestamp exceeds the directory's record of the merge.
+func (target *target) forgetMerge(mergeID uint64, onFailure func(*pb.Error)) {
+	state, step := target.leader.GetState(), &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_FORGET, Id: mergeID}
+	if state.AwaitsDirectoryRecord() {
+		sequence := target.GetMergeSequence(state.Descriptor)
+		if sequence == 0 {
+			target.scheduleStep(maxPollInterval/4, func() { target.forgetMerge(mergeID, onFailure) })
+			return
+		}
+		// A sequence from a wrong clock must not move the shard ahead.
+		if sequence <= uint64(target.Clock.GetPhysicalTime().Add(target.Clock.GetMaxOffset())) {
+			step.AfterTimestamp = sequence
+		}
+	}
+	target.proposeStep(step, target.settleMerge, onFailure)
 }

@@ -103,6 +103,8 @@ func (replica *Replica) checkCommandDuringMerge(command *shardpb.Command) *pb.Er
 	case command.GetPrepare() != nil && replica.isDraining():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "shard %d is finishing a merge", replica.shardID)
 	case command.GetAdvanceGc() != nil && replica.IsGCPaused(),
+		// Each refused Prepare causes an abort, so the log would never be without an unapplied command.
+		command.GetResolve() != nil && command.GetResolve().CommitTimestamp == 0 && replica.isDraining() && !replica.state.HasUnresolvedWrites(),
 		// The policy may be clipped to the applied span.
 		command.GetSetGcPolicy() != nil && replica.hasUnappliedFinish():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d is merging", replica.shardID)
@@ -118,7 +120,7 @@ func (replica *Replica) hasUnappliedFinish() bool {
 func (replica *Replica) ProposeMergeStep(step *shardpb.MergeStep, done func(*pb.Error)) {
 	command := &shardpb.Command{Kind: &shardpb.Command_MergeStep{MergeStep: step}}
 	if step.Kind == shardpb.MergeStep_KIND_COPY || step.Kind == shardpb.MergeStep_KIND_FORGET ||
-		step.Kind == shardpb.MergeStep_KIND_KEEP_BOUNDARY {
+		step.Kind == shardpb.MergeStep_KIND_KEEP_BOUNDARY || step.Kind == shardpb.MergeStep_KIND_MARK_BOUNDARY {
 		replica.Propose(command, func(result shard.Result) { done(result.Error) })
 		return
 	}
@@ -144,10 +146,11 @@ func (replica *Replica) checkSplitOrMove() *pb.Error {
 }
 
 // IsReplicatedToAll reports whether the replica leads, and every other one is a live, verified voter that has logged index.
-func (replica *Replica) IsReplicatedToAll(index uint64) bool {
+// It omits the voters on destroyed nodes, which stay in the descriptor until another node can replace them.
+func (replica *Replica) IsReplicatedToAll(index uint64, isDestroyed func(identity.NodeID) bool) bool {
 	return replica.IsReadyLeader() && !slices.ContainsFunc(replica.state.Descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
 		id := peer.GetReplicaID()
-		if peer.Role != roleVoter || id == replica.id {
+		if peer.Role != roleVoter || id == replica.id || isDestroyed(peer.GetNode()) {
 			return peer.Role != roleVoter
 		}
 		follower := replica.leadership.findFollower(id)

@@ -211,7 +211,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	case *shardpb.Command_ReleaseReceipts:
 		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
 	case *shardpb.Command_SetClusterVersion:
-		machine.state.ClusterVersion = max(machine.state.ClusterVersion, kind.SetClusterVersion.GetVersion())
+		machine.state.raiseClusterVersion(kind.SetClusterVersion.GetVersion())
 		err = checkClusterVersion(machine.state.ClusterVersion)
 	case *shardpb.Command_SetGcPolicy:
 		machine.applyGCPolicy(kind.SetGcPolicy, timestamp, result)
@@ -250,7 +250,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.advanceDeleteThreshold()
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
-	state.updateRemovedBounds(timestamp)
+	state.updateRemovedBounds(timestamp, false)
 }
 
 func (machine *Machine) releaseReceipts(through uint64) {

@@ -95,7 +95,9 @@ func (state *State) CheckMergeStep(step *shardpb.MergeStep) *pb.Error {
 	case shardpb.MergeStep_KIND_UNFREEZE:
 		isAllowed = isSameMerge || !state.IsFrozen()
 	case shardpb.MergeStep_KIND_KEEP_BOUNDARY:
-		isAllowed = step.Id != 0 && state.Boundary.GetMarkTimestamp() == step.Id
+		isAllowed = step.Id != 0 && (state.MarksAllDeletions() || state.Boundary.GetMarkTimestamp() == step.Id)
+	case shardpb.MergeStep_KIND_MARK_BOUNDARY:
+		isAllowed = step.Id != 0 && state.MarksAllDeletions()
 	case shardpb.MergeStep_KIND_UNSPECIFIED:
 	}
 	if isAllowed {
@@ -135,10 +137,14 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 			next.Merge = nil
 		}
 	case shardpb.MergeStep_KIND_KEEP_BOUNDARY:
-		next.Merge, next.Boundary = machine.state.Merge, copyWithoutPurge(next.Boundary)
+		next.Merge = machine.state.Merge
+		next.keepBoundary(step.Id)
+	case shardpb.MergeStep_KIND_MARK_BOUNDARY:
+		next.Merge = machine.state.Merge
+		next.markBoundary(hlc.Timestamp(step.Id))
 	default:
 		next.Merge = nil
-		next.updateRemovedBounds(timestamp)
+		next.updateRemovedBounds(timestamp, step.AfterTimestamp != 0)
 	}
 	if err == nil {
 		machine.state = next

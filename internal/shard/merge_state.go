@@ -82,17 +82,11 @@ func (state *State) addSourceState(source *State) {
 	for _, foreign := range source.Exposure.GetForeignKeys() {
 		state.addForeignKeys(foreign.PrefixLength, foreign.Timestamp)
 	}
-	state.ClusterVersion = max(state.ClusterVersion, source.ClusterVersion)
+	state.raiseClusterVersion(source.ClusterVersion)
 	state.RequestPolicy = shardpb.MergeRequestPolicies(state.RequestPolicy, source.RequestPolicy)
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
 	state.addRemovedBounds(source)
-	if boundary := state.Boundary; boundary.GetPurgeTimestamp() != 0 && len(boundary.PurgeEnd) == 0 { // It covers the target's keys.
-		state.Boundary = proto.CloneOf(boundary)
-		state.Boundary.PurgeEnd = source.Descriptor.Start
-		if source.Boundary.GetPurgeTimestamp() != 0 {
-			state.Boundary.PurgeEnd = source.Boundary.PurgeEnd
-		}
-	}
+	state.mergeBoundary(source)
 	state.Seals = state.Seals.AppendSet(source.Seals)
 	state.Retention = state.Retention.AppendSet(source.Retention, source.Descriptor.Start)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)

@@ -58,7 +58,7 @@ func TestMergeCatchesUpWithASourceThatExceedsTheSnapshotRate(t *testing.T) {
 func TestMergeFreezesNoSourceThatOutpacesItsCopy(t *testing.T) {
 	t.Parallel()
 	frozenTime := measureFreezeUnderWrites(t, func(parameters *parameters) { parameters.budgets.MergeChunkBytes = 1000 }, 100, time.Millisecond)
-	assert.Less(knownbug.ExpectFailure(t, "merge-freezes-busy-source"), frozenTime, maxFreezeDuration)
+	assert.Less(t, frozenTime, maxFreezeDuration)
 }
 
 // The target has fewer voters, as after an upgrade from release 0.5.0 during a growth.
@@ -84,7 +84,7 @@ func TestMergeKeepsTheVoterCountOfItsSource(t *testing.T) {
 	scenario.runFor(3 * time.Second)
 	require.NoError(t, scenario.failure)
 	shards := scenario.listDataShards()
-	assert.Equal(knownbug.ExpectFailure(t, "merge-lowers-voter-count"), founderCount, shards[len(shards)-1].CountVoters())
+	assert.Equal(t, founderCount, shards[len(shards)-1].CountVoters())
 }
 
 // A voter misses the end of a merge, and skips it and a split of the source's keys by snapshots. No disk is lost, and no machine reboots.

@@ -57,7 +57,11 @@ func (scenario *scenario) tryMerge() *pb.Error {
 
 // offerMerge makes one attempt to merge sourceShard.
 func (scenario *scenario) offerMerge() {
-	offer := &mergepb.Offer{Reason: mergepb.Reason_REASON_COMMAND, ShardId: uint64(sourceShard), Start: scenario.findShard(sourceShard).descriptor.Start}
+	scenario.offerMergeOf(scenario.findShard(sourceShard).descriptor)
+}
+
+func (scenario *scenario) offerMergeOf(source *pb.ShardDescriptor) {
+	offer := &mergepb.Offer{Reason: mergepb.Reason_REASON_COMMAND, ShardId: source.Id, Start: source.Start}
 	scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.Merges.SendOffer(offer, func(*pb.Error) {}) })
 }
 
@@ -328,12 +332,12 @@ func (scenario *scenario) appendAndTrim(usesPurges bool) {
 	assert.Len(scenario.t, scenario.listDataShards(), 1)
 }
 
-func TestBoundaryStaysWhileItsPurgedSpanHasARow(t *testing.T) {
+func TestBoundaryStaysWhileItIsThePrefixOfARow(t *testing.T) {
 	runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
 		scenario.splitAt(5)
 		scenario.putEveryKey()
 		receipt := scenario.purgeKeys(3, 8)
-		scenario.putKey(6, 1)
+		scenario.putKey(5, 1)
 		scenario.requireErasure(receipt)
 		shards := scenario.listDataShards()
 		require.Len(scenario.t, shards, 2)

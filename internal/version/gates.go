@@ -38,6 +38,8 @@ const (
 	ExtendedWrites Gate = 3
 	// RequestSamples lets a node ask its peers for their busiest key prefixes.
 	RequestSamples Gate = 3
+	// BoundPrefixes makes every deletion of a key that begins with a shard's start key mark that bound.
+	BoundPrefixes Gate = 4
 	// NameCutoffs stores and verifies the cutoff of a named purge's point deletes, and stores that a restore may have lost names.
 	NameCutoffs Gate = 4
 	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
@@ -63,6 +65,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.removed_bounds":                 RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bounds_erased_through": RemovedBounds,
 	"tidemark.directory.v1.ClusterRecord.bound_erasure_targets": RemovedBounds,
+
+	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
+	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 
 	"tidemark.v1.Mutation.computation":          ExtendedWrites,
 	"tidemark.v1.WriteRequest.preconditions":    ExtendedWrites,

@@ -1,6 +1,6 @@
 # A merge freezes a source that is written faster than it is copied
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of replication.
 
@@ -10,9 +10,8 @@ before. The source froze after the fourth, and its requests waited for 2 to 23 s
 **Cause:** Every live pass obeyed the rate of snapshots, and the source froze after four passes, whatever remained.
 
 **Fix:** Only the first pass obeys that rate. The later ones copy what the source has accepted meanwhile, and continue for as long as they shrink.
-A source that gets more than one chunk of 512 KiB in each round of the target's log still freezes with a backlog. Such a merge must be given up, but a
-merge that is refused also delays the erasure of a purged bound, so that was not done.
+If the fourth or a later pass is no smaller than the previous one, the merge is given up, and the source never freezes.
 
-**Test:** `TestMergeCatchesUpWithASourceThatExceedsTheSnapshotRate` in `internal/simulation`. `TestMergeFreezesNoSourceThatOutpacesItsCopy` shows what remains.
+**Test:** `TestMergeCatchesUpWithASourceThatExceedsTheSnapshotRate` and `TestMergeFreezesNoSourceThatOutpacesItsCopy` in `internal/simulation`.
 
-**Cost:** The later passes can exceed `--snapshot-rate`, with one chunk in flight; not measured.
+**Cost:** A source that gets more than 512 KiB in each round of the target's log does not merge. The later passes can exceed `--snapshot-rate`, with one chunk in flight; not measured.

@@ -1,6 +1,6 @@
 # A merge moves the rows of a shard into one with fewer voters
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the operator's tools.
 
@@ -9,9 +9,9 @@ left neighbor of two or four. The rows then no longer survived two failures.
 
 **Cause:** The target keeps its replicas, and nothing compares the voter counts.
 
-**Fix:** None yet. No shard can gain a voter, so the offer must be refused unless the source is empty. That refusal would keep a purge from being erased
-if only this merge removes its bound.
+**Fix:** The target refuses a source with more voters. The exception is the merge that removes a purged bound, whose source has first split its rows off:
+no shard can gain a voter, so that purge would never be erased.
 
-**Test:** `TestMergeKeepsTheVoterCountOfItsSource` in `internal/simulation`, which is expected to fail.
+**Test:** `TestMergeKeepsTheVoterCountOfItsSource` in `internal/simulation`.
 
-**Cost:** None.
+**Cost:** Such shards stay apart.

@@ -13,8 +13,10 @@ and routes kept that bound for ever, because shards never merged.
 **Fix:** No choice of the key helps: every key between two keys begins with their common prefix. A [merge](../merges.md#purged-boundaries) now removes the bound once
 the purge has left the history, and `erased` [waits until it has left every node](../purged-bounds.md).
 
-**What is left:** A bound stays while its span has a row, or a hold or load job keeps its shards apart; after point deletes unless the shards are small; and if the
-purge preceded cluster version 2. A node's `data-loss` file and the plan of a recovery may keep former bounds. So may the stored watermarks of a shard that
-was behind the erasure schedule, for as long as receipts are kept.
+An automatic split now takes a prefix of a visible row, because its samples include deleted versions.
 
-**Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestShardBoundKeepsNoKeyOfAnErasedRow` and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.
+**What is left:** A node's `data-loss` file and the plan of a recovery may keep former bounds, and so do [a policy's receipts](known-bound-in-policy-receipt.md) and
+briefly [the stored watermarks](known-bound-in-watermarks.md). A bound that an operator chose stays if its rows were deleted before cluster version 4.
+
+**Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestSplitBySizeTakesNoKeyOfADeletedRow`,
+`TestShardBoundKeepsNoKeyOfAnErasedRow` and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -118,7 +119,7 @@ func (balancer *Balancer) splitBySize(shards []store.ReplicaInfo) {
 			delete(balancer.splitting, shardID)
 			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
 			if len(key) > 0 && (uint64(replica.Bytes) > options.SplitBytes || !balancer.options.Store.GetRequestSampler(shardID).DividesRequests(key)) {
-				balancer.SplitShard(shardID, [][]byte{key}, splitBySize, func([]identity.ShardID, *pb.Error) {})
+				balancer.splitNearKey(shardID, key, splitBySize)
 			}
 		})
 	}
@@ -170,12 +171,18 @@ func (balancer *Balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
 	if len(key) == 0 {
 		return false
 	}
-	balancer.SplitShard(shardID, [][]byte{key}, splitByLoad, func([]identity.ShardID, *pb.Error) {})
+	balancer.splitNearKey(shardID, key, splitByLoad)
 	return true
 }
 
 // SplitShard allocates shard IDs and splits a shard that this node leads.
 func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, reason string, done func([]identity.ShardID, *pb.Error)) {
+	balancer.splitWithBoundary(shardID, keys, reason, balancer.makeBoundary(reason), done)
+}
+
+func (balancer *Balancer) splitWithBoundary(shardID identity.ShardID, keys [][]byte, reason string, boundary *shardpb.Boundary,
+	done func([]identity.ShardID, *pb.Error),
+) {
 	if balancer.splitting[shardID] {
 		done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d is already splitting", shardID))
 		return
@@ -192,7 +199,7 @@ func (balancer *Balancer) SplitShard(shardID identity.ShardID, keys [][]byte, re
 		for index := range childIDs {
 			childIDs[index] = shardID.MakeChildID(response.FirstShardId + uint64(index))
 		}
-		balancer.options.Store.SplitWithBoundary(shardID, keys, childIDs, balancer.makeBoundary(reason), func(failure *pb.Error) {
+		balancer.options.Store.SplitWithBoundary(shardID, keys, childIDs, boundary, func(failure *pb.Error) {
 			delete(balancer.splitting, shardID)
 			if failure == nil {
 				balancer.stats.SplitCount++

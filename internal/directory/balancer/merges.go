@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/merge"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
@@ -30,7 +31,8 @@ const (
 // Merger runs merges.
 type Merger interface {
 	IsMerging(id identity.ShardID) bool
-	PlanBoundaryRemoval(id identity.ShardID, done func(splitKey []byte, isDue bool))
+	PlanBoundaryRemoval(id identity.ShardID, done func(split merge.Split, isDue bool))
+	AlignSplitKey(id identity.ShardID, key []byte, done func(split merge.Split, isAligned bool))
 	SendOffer(offer *mergepb.Offer, done func(*pb.Error))
 }
 
@@ -61,18 +63,18 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 			continue
 		}
 		usage.nextOfferTime = now + offerInterval
-		balancer.options.Merger.PlanBoundaryRemoval(id, func(splitKey []byte, isDue bool) {
+		balancer.options.Merger.PlanBoundaryRemoval(id, func(split merge.Split, isDue bool) {
 			usage.nextOfferTime = 0
 			// Continuous trims move a boundary at most once for each step of the GC threshold.
 			switch {
 			case !isDue:
 				offerIfSmall()
-			case splitKey == nil:
+			case split.Key == nil:
 				balancer.sendOffer(source, usage, mergepb.Reason_REASON_PURGED_BOUNDARY)
 			case source.Boundary.IsManual:
-				balancer.SplitShard(id, [][]byte{splitKey}, SplitByCommand, func([]identity.ShardID, *pb.Error) {})
+				balancer.startSplit(id, split, SplitByCommand)
 			default:
-				balancer.SplitShard(id, [][]byte{splitKey}, splitByPurge, func([]identity.ShardID, *pb.Error) {})
+				balancer.startSplit(id, split, splitByPurge)
 			}
 		})
 	}

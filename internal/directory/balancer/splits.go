@@ -1,7 +1,11 @@
 package balancer
 
 import (
+	"cmp"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/merge"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -38,4 +42,27 @@ func (balancer *Balancer) makeBoundary(reason string) *shardpb.Boundary {
 	default:
 		return nil
 	}
+}
+
+// splitNearKey splits a shard that this node leads at a prefix of the first row from key on. Reads of absent keys are
+// load too, so a split by load needs no such row.
+func (balancer *Balancer) splitNearKey(shardID identity.ShardID, key []byte, reason string) {
+	if balancer.splitting[shardID] {
+		return
+	}
+	balancer.splitting[shardID] = true
+	balancer.options.Merger.AlignSplitKey(shardID, key, func(split merge.Split, isAligned bool) {
+		if delete(balancer.splitting, shardID); isAligned || reason == splitByLoad {
+			balancer.startSplit(shardID, split, reason)
+		}
+	})
+}
+
+func (balancer *Balancer) startSplit(shardID identity.ShardID, split merge.Split, reason string) {
+	boundary := balancer.makeBoundary(reason)
+	if split.MarkTimestamp != 0 {
+		boundary = cmp.Or(boundary, new(shardpb.Boundary))
+		boundary.PurgeTimestamp = uint64(split.MarkTimestamp)
+	}
+	balancer.splitWithBoundary(shardID, [][]byte{split.Key}, reason, boundary, func([]identity.ShardID, *pb.Error) {})
 }

@@ -92,8 +92,10 @@ type LeaderRequest struct {
 	Release *shardpb.Merge `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
 	// With check_source: the IDs of the target's retention policies that have keys on both sides of key.
 	RetentionPolicyIds []string `protobuf:"bytes,8,rep,name=retention_policy_ids,json=retentionPolicyIds,proto3" json:"retention_policy_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An operation: mark the start key, which is key, as a follower has. It is the follower's Boundary.purge_timestamp.
+	MarkTimestamp uint64 `protobuf:"fixed64,9,opt,name=mark_timestamp,json=markTimestamp,proto3" json:"mark_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderRequest) Reset() {
@@ -180,6 +182,13 @@ func (x *LeaderRequest) GetRetentionPolicyIds() []string {
 		return x.RetentionPolicyIds
 	}
 	return nil
+}
+
+func (x *LeaderRequest) GetMarkTimestamp() uint64 {
+	if x != nil {
+		return x.MarkTimestamp
+	}
+	return 0
 }
 
 // Offer describes a source.
@@ -571,7 +580,7 @@ var File_internal_merge_mergepb_merge_proto protoreflect.FileDescriptor
 
 const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xe0\x02\n" +
+	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x87\x03\n" +
 	"\rLeaderRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -581,7 +590,8 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\fcheck_source\x18\x05 \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\vcheckSource\x12+\n" +
 	"\x04read\x18\x06 \x01(\v2\x17.tidemark.merge.v1.ReadR\x04read\x122\n" +
 	"\arelease\x18\a \x01(\v2\x18.tidemark.shard.v1.MergeR\arelease\x120\n" +
-	"\x14retention_policy_ids\x18\b \x03(\tR\x12retentionPolicyIds\"\xa4\x01\n" +
+	"\x14retention_policy_ids\x18\b \x03(\tR\x12retentionPolicyIds\x12%\n" +
+	"\x0emark_timestamp\x18\t \x01(\x06R\rmarkTimestamp\"\xa4\x01\n" +
 	"\x05Offer\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.tidemark.merge.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x14\n" +

@@ -54,6 +54,12 @@ func (m *LeaderRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.RetentionPolicyIds) > 0 {
 		for iNdEx := len(m.RetentionPolicyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetentionPolicyIds[iNdEx])
@@ -625,6 +631,9 @@ func (m *LeaderRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MarkTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1092,6 +1101,16 @@ func (m *LeaderRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetentionPolicyIds = append(m.RetentionPolicyIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkTimestamp", wireType)
+			}
+			m.MarkTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2275,6 +2294,16 @@ func (m *LeaderRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RetentionPolicyIds = append(m.RetentionPolicyIds, stringValue)
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkTimestamp", wireType)
+			}
+			m.MarkTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -181,6 +181,9 @@ func (manager *Manager) runPolicyTick() {
 	for _, record := range manager.policy.GetHolds() {
 		manager.maintainHold(record.Hold)
 	}
+	for _, job := range manager.policy.GetLoadJobs() {
+		manager.maintainLoadJob(job)
+	}
 }
 
 // getStartTimestamp returns that of the recovery which founded the cluster, or zero.

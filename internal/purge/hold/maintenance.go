@@ -19,7 +19,7 @@ func (retention Retention) getReaderHoldAge() time.Duration {
 	return retention.History + (retention.ErasureDeadline-retention.History)/8
 }
 
-// getIsolationAge returns the age of its timestamp at which an expiring hold gets shards of its own.
+// getIsolationAge returns the age of its timestamp at which an expiring hold or a load job gets shards of its own.
 // A younger one makes no purge of a neighboring key late, so most exports cause no split.
 func (retention Retention) getIsolationAge() time.Duration {
 	return retention.History + (retention.ErasureDeadline-retention.History)/4
@@ -31,6 +31,7 @@ const (
 	taskUpdate taskKind = iota
 	taskActivate
 	taskSplit
+	taskSplitForJob
 )
 
 // holdTask identifies background work, of which one instance runs at a time.
@@ -112,9 +113,21 @@ func (manager *Manager) maintainHold(hold *pb.Hold) {
 	if hold.ExpirationTimestamp != 0 && min(options.Clock.GetPhysicalTime(), hlc.Timestamp(hold.ExpirationTimestamp)) < isolationTime {
 		return
 	}
-	for _, bound := range [][]byte{hold.Span.Start, hold.Span.End} {
+	manager.splitAtBounds(holdTask{taskSplit, hold.Name}, hold.Span)
+}
+
+// maintainLoadJob splits the shards at the bounds of an old job, because it keeps the point deletes of every shard that it overlaps.
+func (manager *Manager) maintainLoadJob(job *pb.LoadJob) {
+	if hlc.Timestamp(job.AsOf).Add(manager.GetRetention().getIsolationAge()) <= manager.options.Clock.GetPhysicalTime() {
+		manager.splitAtBounds(holdTask{taskSplitForJob, job.Name}, job.Span)
+	}
+}
+
+func (manager *Manager) splitAtBounds(task holdTask, span *pb.Span) {
+	options := &manager.options
+	for _, bound := range [][]byte{span.GetStart(), span.GetEnd()} {
 		if len(bound) > 0 && !bytes.Equal(options.Routes.Find(bound).GetShard().GetStart(), bound) {
-			manager.holds.runExclusively(holdTask{taskSplit, hold.Name}, func(done func(*pb.Error)) { options.Directory.SplitShard(bound, done) })
+			manager.holds.runExclusively(task, func(done func(*pb.Error)) { options.Directory.SplitShard(bound, done) })
 		}
 	}
 }

@@ -2,6 +2,8 @@ package receipt
 
 import (
 	"bytes"
+	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -72,10 +74,30 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, n
 func (service *Service) markErasure(elapsed time.Duration) {
 	marks, written := service.options.Directory.GetWatermarks(), runningTime{elapsed, service.options.Loop.GetMonotonicTime()}
 	service.writeMark(markPrefix, marks.GetLowest(), "", strconv.AppendInt(nil, int64(elapsed), 10), written)
-	if len(marks.Lagging) > 0 {
+	if holds := service.options.Holds.ListHolds(); len(holds) > 0 && len(marks.Lagging) > 0 {
+		marks = widenToHoldBounds(marks, holds)
 		suffix := "/" + formatTimestamp(hlc.Timestamp(elapsed))
 		service.writeMark(partialMarkPrefix, marks.Base, suffix, shardpb.MustMarshal(directorypb.NewWatermarks(marks)), written)
 	}
+}
+
+// widenToHoldBounds prepares watermarks for a partial mark, which lasts as long as receipts. The bounds of a lagging shard are
+// prefixes of rows, which may be purged meanwhile.
+func widenToHoldBounds(marks watermark.Map, holds []*pb.Hold) watermark.Map {
+	var bounds [][]byte
+	for _, hold := range holds {
+		bounds = append(bounds, hold.Span.GetStart(), hold.Span.GetEnd())
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	return marks.Widen(func(span keyspan.Span) (widened keyspan.Span) {
+		if index := sort.Search(len(bounds), func(index int) bool { return bytes.Compare(bounds[index], span.Start) > 0 }); index > 0 {
+			widened.Start = bounds[index-1]
+		}
+		if index := sort.Search(len(bounds), func(index int) bool { return !span.EndsAfter(bounds[index]) }); index < len(bounds) {
+			widened.End = bounds[index]
+		}
+		return widened
+	})
 }
 
 func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix string, value []byte, written runningTime) {

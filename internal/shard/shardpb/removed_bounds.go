@@ -3,6 +3,8 @@ package shardpb
 import (
 	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // maxRemovedBoundCount is part of the replicated format.
@@ -31,7 +33,8 @@ func JoinRemovedBounds(lists ...[]*RemovedBound) (joined []*RemovedBound) {
 				closest = index
 			}
 		}
-		combined := &RemovedBound{PurgeTimestamp: joined[closest].PurgeTimestamp, Timestamp: joined[closest+1].Timestamp}
+		combined := proto.CloneOf(joined[closest+1])
+		combined.PurgeTimestamp = joined[closest].PurgeTimestamp
 		joined = slices.Replace(joined, closest, closest+2, combined)
 	}
 	return joined
