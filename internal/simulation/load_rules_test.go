@@ -137,6 +137,8 @@ func TestLoadRulesOfTheFilter(t *testing.T) {
 func TestLoadRulesOfTheLog(t *testing.T) {
 	runLoadScenarios(t, map[string]func(*loadScenario){
 		"proposalChecksThreshold": func(scenario *loadScenario) {
+			// A split at the job's bounds would refuse the proposal before the check.
+			scenario.span = pb.NewSpan(scenario.findShard(firstShard).descriptor.GetKeySpan())
 			chunk := scenario.makeChunkOfJob()
 			scenario.requireResultDespite(chunk, resultDeleted, func() { scenario.eraseThrough(scenario.deleteRow()) })
 			require.Zero(scenario.t, scenario.countCopies(chunk))
