@@ -102,11 +102,38 @@ func (live *liveRestore) planFirstPage() (err error) {
 			selected.Timestamp, err = live.source.findTimestampBefore(selected.UndonePurges, selected.Span.GetKeySpan())
 			return err
 		})
+		if err == nil {
+			err = live.waitForChangeFiles()
+		}
 	}
 	if err != nil {
 		return err
 	}
 	return runInOrder(func() error { return live.planPage(selected) }, live.resolvePurges)
+}
+
+// waitForChangeFiles reloads source until the coverage of the selected span reaches its timestamp, which may be seconds old.
+func (live *liveRestore) waitForChangeFiles() error {
+	selected, deadline := live.selected, live.Loop.GetMonotonicTime()+repository.MaxLag
+	for {
+		var ends []*pb.StaleSpan
+		err := live.runBlocking(func() error {
+			ends = repository.ComputeCoverage(live.source.State.Catalog, selected.Span.GetKeySpan()).Ends
+			return nil
+		})
+		isBehind := slices.ContainsFunc(ends, func(end *pb.StaleSpan) bool { return end.Timestamp != 0 && end.Timestamp < selected.Timestamp })
+		switch isLate := live.Loop.GetMonotonicTime() >= deadline; {
+		case err != nil || !isBehind || isLate && (selected.AllowStale || live.source.damage != nil):
+			return err
+		case isLate:
+			return pb.NewInvalidError("after %v, the change files of %s still end before the purge's commit timestamp %d; see 'tidemark status', "+
+				"and repeat the command. An earlier --at omits the puts after that time", repository.MaxLag, selected.Url, selected.Timestamp+1)
+		}
+		live.sleep(live.Tuning.LedgerInterval / 2)
+		if live.source, err = live.loadSharedSource(selected.Url, true); err != nil {
+			return err
+		}
+	}
 }
 
 // resolvePurges leaves only purge IDs in the response's source, which are what a load takes.

@@ -21,7 +21,7 @@ func newPurgeUndoCommand(app *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "undo ID|NAME|POLICY_ID",
 		Short: "Load the rows that a purge removed, within the history",
-		Long: "Load the rows that were visible just before a purge committed, with their timestamps. Rows that another purge or a\n" +
+		Long: "Load the rows that a purge has removed, as they were just before it, with their timestamps. Rows that another purge or a\n" +
 			"point delete covers stay removed. The receipt becomes undone, which is final. Repeating the command is safe.\n" +
 			"The ID of a retention policy stands for all its purges. If it is the current policy of its span, that keeps its rows forever.",
 		Args: cobra.ExactArgs(1),
@@ -104,7 +104,7 @@ func (app *app) describeUndo(undo *importer.Undo, receiptCount int) (summary str
 	purges, rows := undo.Target.Purges, formatCount(undo.RowCount, "row")
 	record = map[string]any{"row_count": undo.RowCount, "sealed_count": undo.SealedCount}
 	if last := purges[len(purges)-1]; undo.Target.PolicyID == "" && receiptCount == 1 {
-		summary = fmt.Sprintf("Just before purge %s, %s held %s.", last.Id, app.summarizeDeletes(last), rows)
+		summary = fmt.Sprintf("Just before purge %s, %s held %s that it covers.", last.Id, app.summarizeDeletes(last), rows)
 	} else {
 		summary = fmt.Sprintf("Within the history, %s removed %s in %s. %d earlier receipts stay as they are.",
 			cmp.Or(undo.Target.PolicyID, last.Name), rows, formatCount(len(purges), "purge"), receiptCount-len(purges))

@@ -165,11 +165,7 @@ func TestLiveUndoRestoresTheRowsJustBeforeThePurge(t *testing.T) {
 	runner.requireExit(exitSuccess, "backup", "create", url)
 	runner.putRow("acme/1", "redacted")
 	runner.putRow("acme/2", "later")
-	purge := runner.runPurgeAndWait("--prefix", "acme/", "--name", "mistake")
-	runner.waitUntil(func() bool {
-		periods := runProto(runner, new(pb.Repository), "backup", "list", url).Periods
-		return periods[len(periods)-1].EndTimestamp > purge.CommitTimestamp
-	})
+	runner.runPurge("--prefix", "acme/", "--name", "mistake") // The change files do not cover it yet.
 	runner.requireExit(exitSuccess, "backup", "restore", url, "--live", "--prefix", "acme/", "--undo", "mistake", "--yes")
 	runner.requireRows("acme/", "acme/1=redacted", "acme/2=later")
 }
@@ -245,4 +241,30 @@ func TestUndoNeedsAllPermissionsBeforeItsFirstMark(t *testing.T) {
 	cluster.requireNoUndo("a/", exitPermissionDenied, "import", export, "--undo", "own", "--undo", "other", "--user", "app")
 	cluster.requireExit(exitSuccess, "purge", "undo", "own", "--yes", "--user", "app")
 	cluster.requireRows("a/", "a/own/1=value")
+}
+
+func TestUndoReturnsNoRowThatItsPurgeHasKept(t *testing.T) {
+	t.Parallel()
+	runner, _ := startSingleNode(t, local.Options{})
+	cutoff := runner.putRow("leaving/old", "value")
+	for _, key := range []string{"leaving/new", "leaving/listed", "staying/1"} {
+		runner.putRow(key, "value")
+	}
+	export := runner.exportPrefix("staying/")
+	batch := writeTestFile(t, `{"op": "delete_range", "prefix": "leaving/"}`+"\n"+`{"op": "delete", "key": "leaving/listed"}`)
+	runner.requireExit(exitSuccess, "batch", batch, "--cutoff", cutoff, "--name", "expiry")
+	runner.runPurgeAndWait("--prefix", "leaving/", "--prefix", "staying/", "--name", "offboard")
+	runner.requireImport(importCounts{Loaded: 1}, export, "--undo", "offboard")
+	runner.requireExit(exitSuccess, "purge", "undo", "expiry", "--yes")
+	runner.requireRows("leaving/", "leaving/listed=value", "leaving/old=value")
+}
+
+func TestImportStopsANamedPolicyWhosePurgesPrecedeItsAsOfTime(t *testing.T) {
+	t.Parallel()
+	runner, _ := startSingleNode(t, local.Options{})
+	export := runner.exportRows("a/", 1)
+	purge := runner.startPolicy("a/")
+	runner.requireImport(importCounts{Loaded: 1}, export, "--exported-at", "now", "--undo", purge.PolicyID)
+	require.Equal(t, "forever", listPolicyRecords(runner)[0].Keep)
+	require.NotEqual(t, "undone", runJSON[purgeRecord](runner, "purge", "status", purge.PurgeID).State)
 }

@@ -45,11 +45,15 @@ func (target pendingTarget) containsKey(key []byte) bool {
 }
 
 // planFileUndo changes nothing. It drops the purges of targets that can remove no row of loads.
+// A policy keeps those that only precede the as-of time: they show where it would remove the loaded rows again.
 func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarget, loads []*fileLoad) (*fileUndo, error) {
 	undo := &fileUndo{Importer: importer, loads: loads}
 	for _, target := range targets {
 		description := target.describe()
-		target.Purges = slices.DeleteFunc(target.Purges, func(purge *pb.Purge) bool { return !undo.isRelevant(purge) })
+		target.Purges = slices.DeleteFunc(target.Purges, func(purge *pb.Purge) bool {
+			overlapsLoad := func(load *fileLoad) bool { return purge.OverlapsSpan(load.span) }
+			return !undo.isRelevant(purge) && (target.PolicyID == "" || !slices.ContainsFunc(loads, overlapsLoad))
+		})
 		if len(target.Purges) == 0 {
 			importer.PrintNotice("%s lies outside the exported keys or precedes the as-of time, so it is not marked undone.", description)
 			continue
@@ -102,6 +106,9 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) (release fun
 	var oldest *fileLoad
 	for _, load := range undo.loads {
 		for _, target := range undo.pending {
+			if !slices.ContainsFunc(target.Purges, undo.isRelevant) {
+				continue
+			}
 			if held := GetHull(target.spans).Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
 				spans = append(spans, held)
 				if oldest == nil || load.options.AsOf < oldest.options.AsOf {

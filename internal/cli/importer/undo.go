@@ -19,7 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// Undo is the load of the rows that were visible just before each purge of a target committed.
+// Undo is the load of the rows that the purges of a target have removed.
 type Undo struct {
 	importer *Importer
 	// Target has the purges whose rows are still readable.
@@ -38,14 +38,19 @@ type undoStep struct {
 	spans []keyspan.Span
 	// asOf is the timestamp at which the rows are read.
 	asOf client.Timestamp
-	// omitsSurvivors leaves out the rows above the purge's cutoff.
-	omitsSurvivors bool
+}
+
+// isRemoved reports whether the purge has removed row. A row that it has kept must not return: a later purge that is undone
+// only for other keys may have removed that.
+func (step *undoStep) isRemoved(row client.Row) bool {
+	_, isListed := slices.BinarySearchFunc(step.purge.Keys, row.Key, bytes.Compare)
+	return isListed || uint64(row.Timestamp) <= step.purge.Cutoff
 }
 
 func (undo *Undo) newStep(purge *pb.Purge) *undoStep {
 	return &undoStep{
 		importer: undo.importer, purge: purge, spans: keyspan.Merge(pb.ConvertSpans(purge.ListCoveredSpans())),
-		asOf: client.Timestamp(purge.CommitTimestamp - 1), omitsSurvivors: undo.Target.PolicyID != "",
+		asOf: client.Timestamp(purge.CommitTimestamp - 1),
 	}
 }
 
@@ -206,7 +211,7 @@ func (step *undoStep) scanInParallel(ctx context.Context, isKeysOnly bool,
 	scanParts := func(yield func(client.Row, error) bool) {
 		for part := range queue {
 			for row, err := range step.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
-				if err == nil && step.omitsSurvivors && uint64(row.Timestamp) > step.purge.Cutoff {
+				if err == nil && !step.isRemoved(row) {
 					continue
 				}
 				if !yield(row, err) {
