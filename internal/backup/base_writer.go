@@ -69,7 +69,12 @@ func (service *Service) trackUpload(span keyspan.Span, timestamp hlc.Timestamp) 
 	upload := &watermark.Span{Span: span, Timestamp: timestamp}
 	service.uploads = append(service.uploads, upload)
 	return func() {
-		service.uploads = slices.DeleteFunc(service.uploads, func(other *watermark.Span) bool { return other == upload })
+		for index, other := range slices.Backward(service.uploads) { // The many uploads of one file finish in reverse order.
+			if other == upload {
+				service.uploads = slices.Delete(service.uploads, index, index+1)
+				return
+			}
+		}
 	}
 }
 

@@ -35,13 +35,11 @@ func (file *changeFile) VisitTombstone(part tombstone.Tombstone) {
 }
 
 // addPiece adds the changes of window, or those of its first keys once the file has maxBytes. It returns the end of those keys.
-func (file *changeFile) addPiece(machine *shard.Machine, window lsm.ChangeWindow, pageBytes, maxBytes int) (end []byte, _ error) {
-	reader := machine.OpenChangeReader()
-	defer reader.Close()
+func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (end []byte, _ error) {
 	for unread := window; ; unread.Span.Start = end {
 		read, err := reader.ReadChanges(unread, pageBytes, true, file)
 		if err == nil {
-			err = file.finishKeys(reader, read, window.Through, pageBytes)
+			err = finishKeys(reader, read, window.Through, pageBytes, file)
 		}
 		if err != nil {
 			file.DiscardPiece()
@@ -56,14 +54,14 @@ func (file *changeFile) addPiece(machine *shard.Machine, window lsm.ChangeWindow
 	}
 }
 
-// finishKeys adds the changes that follow the page read, through the given timestamp.
-func (file *changeFile) finishKeys(reader *shard.ChangeReader, read lsm.ChangeWindow, through hlc.Timestamp, pageBytes int) error {
+// finishKeys visits the changes that follow the page read, through the given timestamp.
+func finishKeys(reader *shard.ChangeReader, read lsm.ChangeWindow, through hlc.Timestamp, pageBytes int, visitor lsm.ChangeVisitor) error {
 	for unread := (lsm.ChangeWindow{Span: read.Span, After: read.Through, Through: through}); unread.After < through; {
-		page, err := reader.ReadChanges(unread, pageBytes, true, file)
+		page, err := reader.ReadChanges(unread, pageBytes, true, visitor)
 		if err == nil && page.Span.Equal(unread.Span) {
 			unread.After = page.Through
 		} else if err == nil {
-			unread.Span.Start, err = page.Span.End, file.finishKeys(reader, page, through, pageBytes)
+			unread.Span.Start, err = page.Span.End, finishKeys(reader, page, through, pageBytes, visitor)
 		}
 		if err != nil {
 			return err
@@ -98,11 +96,15 @@ type changeUpload struct {
 	task            *task
 	file            changeFile
 	written, unread []shardWindow
+	// reader is nil, or reads readMachine. The consecutive windows of one replica in one file share it.
+	reader      *shard.ChangeReader
+	readMachine *shard.Machine
 }
 
 func (upload *changeUpload) writeFile(opened *repository.Repository, last *repository.FileName, timestamp hlc.Timestamp) error {
 	writer, file, firstIndex := upload.writer, &upload.file, len(upload.written)
 	file.Reset()
+	defer upload.closeReader() // The service may close during a read.
 	for len(upload.unread) > 0 && file.GetByteCount() < filePageCount*writer.Tuning.PageBytes/2 {
 		window := upload.unread[0]
 		upload.unread = upload.unread[1:]
@@ -112,6 +114,7 @@ func (upload *changeUpload) writeFile(opened *repository.Repository, last *repos
 			upload.addWindow(window)
 		}
 	}
+	upload.closeReader()
 	if !writer.isCurrent() {
 		return errors.New("the schedule has ended")
 	} else if len(upload.written) == firstIndex {
@@ -139,12 +142,23 @@ func (upload *changeUpload) writeFile(opened *repository.Repository, last *repos
 	return nil
 }
 
+func (upload *changeUpload) closeReader() {
+	if upload.reader != nil {
+		upload.reader.Close()
+	}
+	upload.reader, upload.readMachine = nil, nil
+}
+
 // addWindow returns the keys that do not fit in the file to unread.
 func (upload *changeUpload) addWindow(window shardWindow) {
 	machine, pageBytes, remaining := window.replica.GetMachine(), upload.writer.Tuning.PageBytes, window
+	if machine != upload.readMachine {
+		upload.closeReader()
+		upload.reader, upload.readMachine = machine.OpenChangeReader(), machine
+	}
 	var err error
 	_ = upload.task.runBlocking(func() error {
-		remaining.Span.Start, err = upload.file.addPiece(machine, window.ChangeWindow, pageBytes, 2*filePageCount*pageBytes)
+		remaining.Span.Start, err = upload.file.addPiece(upload.reader, window.ChangeWindow, pageBytes, 2*filePageCount*pageBytes)
 		return nil
 	})
 	if err != nil {

@@ -38,6 +38,8 @@ type changeWriter struct {
 	// target is the attachment with which the writer began.
 	target   *backuppb.Attachment
 	progress changeProgress
+	// gapScans has the led shards that had more than maxUnresolvedSpanCount unresolved spans in the last round.
+	gapScans map[identity.ShardID]*gapScan
 	// Each of these is the end of a stream, or zero if the next file starts one.
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
@@ -136,6 +138,7 @@ func (writer *changeWriter) reportError(err error) {
 func (writer *changeWriter) runRound(task *task) error {
 	now := writer.Clock.GetReferenceTime()
 	writer.advanceShards(task, now)
+	writer.scanGaps(task, now)
 	start := writer.getLiveStart(now)
 	live, lagging := writer.listWindows(start, now)
 	if len(lagging) > 0 && !writer.isCatchingUp {
@@ -176,11 +179,19 @@ func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lag
 	for _, leader := range writer.listLedShards() {
 		state := leader.GetState()
 		spans := []keyspan.Span{state.Descriptor.GetKeySpan()}
-		if blocked := state.ListUnresolvedSpans(now.Add(-writer.getInterval() / 2)); len(blocked) > 0 {
+		blocked, blockedThrough := writer.listUnresolvedSpans(state, now)
+		hasManyGaps := len(blocked) > maxUnresolvedSpanCount
+		if hasManyGaps {
+			blocked = joinUnchangedGaps(blocked, writer.gapScans[leader.GetShardID()])
+		}
+		if len(blocked) > 0 {
 			spans = subtractSpans(spans, blocked)
 		}
 		for _, span := range spans {
-			resolved := state.GetResolvedTimestamp(span)
+			resolved := blockedThrough
+			if !hasManyGaps { // Each call may compare all unresolved keys.
+				resolved = state.GetResolvedTimestamp(span)
+			}
 			for _, part := range writer.progress.listParts(span) {
 				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, leader}, len(live)-1
 				switch {

@@ -30,7 +30,6 @@ func (state *State) GetResolvedTimestamp(span keyspan.Span) hlc.Timestamp {
 
 // ListUnresolvedSpans returns sorted, disjoint spans with every key that a prepared write may still change at or below timestamp.
 func (state *State) ListUnresolvedSpans(timestamp hlc.Timestamp) (spans []keyspan.Span) {
-	const maxSpanCount = 256
 	if state.GetResolvedTimestamp(keyspan.Span{}) >= min(timestamp, state.HighestTimestamp) {
 		return nil
 	}
@@ -45,11 +44,7 @@ func (state *State) ListUnresolvedSpans(timestamp hlc.Timestamp) (spans []keyspa
 			spans = append(spans, deleted.GetKeySpan())
 		}
 	}
-	spans = keyspan.Merge(spans)
-	if len(spans) > maxSpanCount {
-		return []keyspan.Span{{Start: spans[0].Start, End: spans[len(spans)-1].End}}
-	}
-	return spans
+	return keyspan.Merge(spans)
 }
 
 // ChangeReader reads the changes of one State of a replica. Its reads share the work of finding the recent ones.
@@ -66,6 +61,13 @@ type ChangeReader struct {
 // OpenChangeReader returns a reader of the current state, which the caller must close. It may run on any goroutine.
 func (machine *Machine) OpenChangeReader() *ChangeReader {
 	return &ChangeReader{State: machine.GetState(), machine: machine}
+}
+
+// OpenAppliedChangeReader is OpenChangeReader for windows that may contain unresolved keys. The changes of those keys may be incomplete.
+func (machine *Machine) OpenAppliedChangeReader() *ChangeReader {
+	withoutParts := *machine.GetState()
+	withoutParts.Prepared = nil
+	return &ChangeReader{State: &withoutParts, machine: machine}
 }
 
 // Close releases the reader's tables.
