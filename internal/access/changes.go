@@ -34,6 +34,9 @@ func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done fu
 		if failure != nil {
 			return nil, failure
 		}
+		if gate.isSuspended.Load() {
+			return nil, newSuspendedError()
+		}
 		var denial *pb.Error
 		if !IsUnrestricted(user) {
 			denial = security.NewPolicy(list).AuthorizeLevel(user, security.LevelAdmin, pb.Roles_ChangeRole_FullMethodName)

@@ -40,6 +40,8 @@ type Gate struct {
 	current atomic.Pointer[roles]
 	// isConfirmed is set once the process has read the roles from the directory. Those on its disk may be old.
 	isConfirmed atomic.Bool
+	// isSuspended is set while the roles may lack a revocation that a recovery has lost.
+	isSuspended atomic.Bool
 	refresher   refresher
 }
 
@@ -87,13 +89,26 @@ func (gate *Gate) syncRoles(done func(*pb.Error)) {
 			done(failure)
 			return
 		}
-		gate.options.Directory.SyncSetting(security.RolesSetting, func(failure *pb.Error) {
+		finish := func(failure *pb.Error) {
 			if failure == nil {
 				gate.isConfirmed.Store(true)
 			}
 			done(failure)
-		})
+		}
+		if !gate.IsConfirmed() && len(gate.options.Directory.GetRecoveries()) > 0 { // SetSuspended follows another setting.
+			gate.options.Directory.SyncRecords(finish)
+		} else {
+			gate.options.Directory.SyncSetting(security.RolesSetting, finish)
+		}
 	})
+}
+
+// SetSuspended makes the gate refuse, or again admit, the changes of roles and every user but the reserved ones.
+func (gate *Gate) SetSuspended(isSuspended bool) { gate.isSuspended.Store(isSuspended) }
+
+func newSuspendedError() *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"after a recovery, the cluster serves only the user admin and changes no role until it has read or detached its backup repository")
 }
 
 // IsConfirmed reports whether the gate knows the roles. It may run on any goroutine.
@@ -104,6 +119,9 @@ func (gate *Gate) GetPolicy(user string) (*security.Policy, *pb.Error) {
 	if !gate.IsConfirmed() && !security.IsReserved(user) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d has not read the roles from the directory since it started, and serves only the user admin", gate.options.NodeID)
+	}
+	if gate.isSuspended.Load() && !IsUnrestricted(user) {
+		return nil, newSuspendedError()
 	}
 	if gate.options.Directory.IsNodeRemoved() && !security.IsReserved(user) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -110,7 +111,35 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
 		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
 		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
-			func() error { return task.storeMissingReceipts(added) })
+			func() error { return task.storeMissingReceipts(added) }, func() error { return task.mergeSettings(ledger) })
+	})
+}
+
+// mergeSettings repairs a directory that may be older than ledger. Either can have the later change, so a hold of either stays,
+// and a permission needs both.
+func (task *task) mergeSettings(ledger *repository.Ledger) error {
+	err := task.awaitCall(task.Directory.SyncRecords)
+	settings := ledger.State.Settings
+	// The directory stores each of these sequences after that segment's settings were read from it.
+	isCurrent := max(task.attachment.GetSequence(), task.attachment.GetAppendSequence()) >= ledger.State.Sequence
+	if err != nil || isCurrent || settings == nil || !task.IsSuccessionPending() {
+		return err
+	}
+	recorded := new(pb.RoleList)
+	for _, setting := range settings.Values {
+		if string(setting.Key) == security.RolesSetting {
+			err = recorded.UnmarshalVT(setting.Value)
+		}
+	}
+	if err == nil && len(settings.LegalHolds) > 0 {
+		err = task.awaitCall(func(done func(*pb.Error)) { task.Purges.Holds.RecreateHolds(settings.LegalHolds, done) })
+	}
+	if err != nil || len(task.Directory.GetSetting(security.RolesSetting)) == 0 {
+		return err
+	}
+	return updateSetting(task, security.RolesSetting, nil, func(roles *pb.RoleList) *pb.Error {
+		security.IntersectRoles(roles, recorded)
+		return nil
 	})
 }
 

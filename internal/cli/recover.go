@@ -34,7 +34,7 @@ rows can disappear, and purged rows can return.
 If a file of theirs was only absent, put it back first: the recovery discards what depends on it.`
 
 const directoryLossRisk = `A loss on the directory's nodes can also undo recent changes of roles, holds and purge limits.
-Check 'tidemark role list', 'hold list' and 'purge settings' at once afterwards: the rows of a lost hold are erased.`
+Check 'tidemark role list', 'hold list' and 'purge settings' at once afterwards: 'recover finish' lets a lost hold's rows be erased.`
 
 const finishStatement = `By finishing the recovery, you state that:
   1. Every disk that is not in cluster %d, with its copies, is wiped or destroyed. Purges can then be reported as erased.

@@ -69,6 +69,25 @@ func ApplyChange(list *pb.RoleList, change *pb.ChangeRoleRequest) error {
 	return nil
 }
 
+// IntersectRoles removes from list each role, user and key that other lacks, so that it permits nothing that either forbids.
+func IntersectRoles(list, other *pb.RoleList) {
+	list.Roles = slices.DeleteFunc(list.Roles, func(role *pb.Role) bool {
+		index := slices.IndexFunc(other.Roles, func(candidate *pb.Role) bool { return candidate.Name == role.Name })
+		if index < 0 {
+			return true
+		}
+		role.Users = slices.DeleteFunc(role.Users, func(user string) bool {
+			_, isFound := slices.BinarySearch(other.Roles[index].Users, user)
+			return !isFound
+		})
+		for permission, spans := range getSpanLists(role) {
+			own := newSpanSet(*spans)
+			*spans = own.subtract(own.subtract(newSpanSet(*getSpanLists(other.Roles[index])[permission]))).toMessages()
+		}
+		return false
+	})
+}
+
 func validateChange(change *pb.ChangeRoleRequest) (spanCount int, err error) {
 	if change.Action < pb.ChangeRoleRequest_ACTION_ADD || change.Action > pb.ChangeRoleRequest_ACTION_DELETE {
 		return 0, fmt.Errorf("action is %v, expected ACTION_ADD, ACTION_REMOVE or ACTION_DELETE", change.Action)

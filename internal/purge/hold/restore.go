@@ -1,7 +1,11 @@
 package hold
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -30,4 +34,29 @@ func (manager *Manager) RestoreHolds(holds []*pb.Hold, check func() *pb.Error, d
 		}
 		manager.options.Coordinator.LogGCPolicy(keyspan.Span{}, manager.policy, func(_ hlc.Timestamp, failure *pb.Error) { done(failure) })
 	})
+}
+
+// RecreateHolds adds those of recorded, which are active legal holds, that the policy lacks. One whose name belongs to another hold gets a suffix.
+func (manager *Manager) RecreateHolds(recorded []*pb.Hold, done func(*pb.Error)) {
+	manager.updatePolicy(policyCaller{}, func(policy *shardpb.GCPolicy) *pb.Error {
+		for _, lost := range recorded {
+			recreateHold(policy, proto.CloneOf(lost))
+		}
+		return nil
+	}, done)
+}
+
+func recreateHold(policy *shardpb.GCPolicy, lost *pb.Hold) {
+	for name, attempt := lost.Name, 1; ; attempt++ {
+		record := findHold(policy, lost.Name)
+		if record == nil {
+			break
+		} else if record.RemainingNanoseconds == 0 && record.Hold.Timestamp <= lost.Timestamp &&
+			record.Hold.Span.GetKeySpan().Equal(lost.Span.GetKeySpan()) {
+			return
+		}
+		suffix := fmt.Sprint("-recovered-", attempt)
+		lost.Name = strings.ToValidUTF8(name[:min(len(name), maxHoldNameBytes-len(suffix))], "") + suffix
+	}
+	policy.Holds = append(policy.Holds, &shardpb.HoldRecord{Hold: lost, Version: policy.Version})
 }

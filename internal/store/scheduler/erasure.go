@@ -100,6 +100,7 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	if isBoundDue {
 		threshold = max(threshold, scheduler.Erasure.early.DirectoryThreshold)
 	}
+	threshold = scheduler.Erasure.limitThreshold(local, threshold)
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.Span))
 	// After the history was raised, threshold stays below the shard's for the added time.
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval

@@ -27,6 +27,8 @@ type ErasureSchedule struct {
 	NodeID identity.NodeID
 	// History and ErasureDeadline apply until the node knows the cluster's policy.
 	History, ErasureDeadline time.Duration
+	// MayLackHolds, unless it is nil, reports whether the policy may lack a hold that a recovery has lost. It runs on the loop.
+	MayLackHolds func() bool
 
 	policy                atomic.Pointer[shardpb.GCPolicy]
 	reportedErasedThrough hlc.Timestamp
@@ -39,6 +41,19 @@ func (schedule *ErasureSchedule) SetPolicy(policy *shardpb.GCPolicy) { schedule.
 // SetReportedErasedThrough sets the base of the cluster's watermarks, which is a lower bound of GetTarget.
 func (schedule *ErasureSchedule) SetReportedErasedThrough(base hlc.Timestamp) {
 	schedule.reportedErasedThrough = base
+}
+
+// limitThreshold returns the GC threshold that a leader may request instead of threshold. That of a data shard stays while holds may be missing.
+func (schedule *ErasureSchedule) limitThreshold(local Shard, threshold hlc.Timestamp) hlc.Timestamp {
+	if local.ID.IsSystem() || schedule.MayLackHolds == nil || !schedule.MayLackHolds() {
+		return threshold
+	}
+	// Under a hold the request has no effect, except that it tells the held versions from the history.
+	state := local.Replica.GetState()
+	if max(state.GCPolicy.GetHeldTimestamp(local.Span), schedule.policy.Load().GetHeldTimestamp(local.Span)) <= state.GetReadThreshold() {
+		return threshold
+	}
+	return min(threshold, max(state.GetReadThreshold(), 1)-1)
 }
 
 // GetHistory is safe for concurrent use.
