@@ -19,7 +19,8 @@ type boundPolicies struct {
 }
 
 // FindSplitPolicy calls done with a policy that only some shards of its span have, or with nil. Only a recovery leaves one.
-func (coordinator *Coordinator) FindSplitPolicy(done func(*pb.RetentionPolicy, *pb.Error)) {
+// It skips lostSpans, which are those of the shards without a copy, in order, and compares the shards around them.
+func (coordinator *Coordinator) FindSplitPolicy(lostSpans []keyspan.Span, done func(*pb.RetentionPolicy, *pb.Error)) {
 	job, bounds := &job{coordinator: coordinator, timeout: requestTimeout}, map[string]boundPolicies{}
 	// readPolicies asks the shard of key for the policies that cross bound, even if bound is that shard's end.
 	readPolicies := func(key, bound []byte, done func([]*pb.RetentionPolicy, *coordinatorpb.ShardResponse)) {
@@ -48,13 +49,48 @@ func (coordinator *Coordinator) FindSplitPolicy(done func(*pb.RetentionPolicy, *
 			})
 		})
 	}
-	job.visitShards(spanSet{{}}, listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
+	lostSpans = keyspan.Merge(lostSpans)
+	job.visitShards(spanSet{{}}, listRemainingSpans(lostSpans), visit, func(_ hlc.Timestamp, failure *pb.Error) {
 		if job.isCancelled = true; failure != nil {
 			done(nil, failure)
 			return
 		}
+		for _, lost := range lostSpans {
+			joinBounds(bounds, lost)
+		}
 		done(findSplitPolicy(bounds), nil)
 	})
+}
+
+// listRemainingSpans returns the keys outside of lostSpans, which are in order and do not touch.
+func listRemainingSpans(lostSpans []keyspan.Span) (remaining []keyspan.Span) {
+	var start []byte
+	for _, lost := range lostSpans {
+		if len(lost.Start) > 0 {
+			remaining = append(remaining, keyspan.Span{Start: start, End: lost.Start})
+		}
+		if start = lost.End; lost.IsUnbounded() {
+			return remaining
+		}
+	}
+	return append(remaining, keyspan.Span{Start: start})
+}
+
+// joinBounds stores, as the bound at the start of lost, the policies that cross both of its bounds.
+func joinBounds(bounds map[string]boundPolicies, lost keyspan.Span) {
+	if len(lost.Start) == 0 || lost.IsUnbounded() {
+		return
+	}
+	endsInside := func(policy *pb.RetentionPolicy) bool {
+		span := policy.Span.GetKeySpan()
+		return bytes.Compare(span.Start, lost.Start) >= 0 || !span.EndsAfter(lost.End)
+	}
+	before, after := bounds[string(lost.Start)], bounds[string(lost.End)]
+	bounds[string(lost.Start)] = boundPolicies{
+		left: slices.DeleteFunc(before.left, endsInside), hasLeft: before.hasLeft,
+		right: slices.DeleteFunc(after.right, endsInside), hasRight: after.hasRight,
+	}
+	delete(bounds, string(lost.End))
 }
 
 // findSplitPolicy skips a bound with one side. A merge or a split has changed it, and neither joins shards that disagree.

@@ -3,6 +3,7 @@ package node
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
@@ -13,7 +14,13 @@ func (node *Node) FinishRecovery(rolesCheck *directory.Change, done func(*pb.Err
 		node.Directory.FinishRecovery(rolesCheck, done)
 		return
 	}
-	node.Coordinator.FindSplitPolicy(func(policy *pb.RetentionPolicy, failure *pb.Error) {
+	var lostSpans []keyspan.Span // A shard without a copy never serves again.
+	for _, planned := range node.Directory.GetRecoveries().GetLastPlan().ListDataShards() {
+		if planned.LastEntry == nil {
+			lostSpans = append(lostSpans, planned.Shard.GetKeySpan())
+		}
+	}
+	node.Coordinator.FindSplitPolicy(lostSpans, func(policy *pb.RetentionPolicy, failure *pb.Error) {
 		switch {
 		case failure != nil:
 			done(failure)

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"path"
 	"testing"
 	"time"
 
@@ -53,16 +55,48 @@ func TestShardsThatDisagreeAboutAPolicyDoNotMerge(t *testing.T) {
 	require.Nil(t, scenario.tryMerge())
 }
 
+func (scenario *scenario) tryFinishRecovery(gateway *machine) *pb.Error {
+	return scenario.waitForCall(func(done func(*pb.Error)) { gateway.process.Post(func() { gateway.node.FinishRecovery(nil, done) }) })
+}
+
 func TestRecoveryIsNotFinishedWhileShardsDisagreeAboutAPolicy(t *testing.T) {
 	scenario, gateway := loseExemption(t)
-	finishRecovery := func() *pb.Error {
-		return scenario.waitForCall(func(done func(*pb.Error)) { gateway.process.Post(func() { gateway.node.FinishRecovery(nil, done) }) })
-	}
-	assert.Contains(t, finishRecovery().GetMessage(), "only some shards")
+	assert.Contains(t, scenario.tryFinishRecovery(gateway).GetMessage(), "only some shards")
 	scenario.runFor(time.Minute)
 	require.True(t, scenario.hasRow(gateway, 4))
 	scenario.setRetention(3, 8, 0)
-	require.Nil(t, finishRecovery())
+	require.Nil(t, scenario.tryFinishRecovery(gateway))
 	scenario.runFor(time.Minute)
 	require.Equal(t, []bool{false, true, true}, []bool{scenario.hasRow(gateway, 1), scenario.hasRow(gateway, 4), scenario.hasRow(gateway, 6)})
+}
+
+// Only the middle shard has a table, and every node loses that.
+func TestRecoveryIsFinishedWithoutAShardThatHasNoCopy(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 1, true })
+	gateway := scenario.machines[0]
+	scenario.splitAt(3)
+	scenario.splitAt(6)
+	scenario.setRetention(1, 9, 30*time.Second)
+	scenario.setRetention(2, 5, time.Hour)
+	scenario.servePut(gateway, 4)
+	scenario.checkpointAllShards()
+	lostID := gateway.node.Routes.Find(makeKey(4)).Shard.GetShardID()
+	scenario.loseAllLogs()
+	for _, damaged := range scenario.machines {
+		for _, name := range damaged.disk.ListFiles() {
+			if path.Ext(name) == ".table" && bytes.Contains(damaged.disk.ReadFile(name), makeKey(4)) {
+				replaceFile(damaged.disk, name, nil)
+			}
+		}
+	}
+	scenario.runFor(3 * time.Second)
+	scenario.recoverAmong(scenario.machines)
+	scenario.runFor(10 * time.Second)
+	require.Nil(t, gateway.node.Store.FindReplica(lostID))
+	scenario.servePut(gateway, 7)
+
+	require.Nil(t, scenario.tryFinishRecovery(gateway))
+	scenario.runFor(time.Minute)
+	require.False(t, scenario.hasRow(gateway, 7))
 }

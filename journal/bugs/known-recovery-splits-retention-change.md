@@ -16,4 +16,4 @@ repetition.
 
 **Test:** `TestRecoveryIsNotFinishedWhileShardsDisagreeAboutAPolicy` in `internal/simulation`.
 
-**Cost:** `recover finish` makes two reads for each shard, and fails while one is unavailable; not measured.
+**Cost:** `recover finish` makes two reads for each shard, and fails while one that has a copy is unavailable; not measured.
