@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -103,14 +102,10 @@ func (replica *Replica) admitRule(request *pb.WriteRequest) *pb.Error {
 	if security.IsReserved(user) {
 		maxBytes = 2 * limit
 	}
-	if user == "" || usedBytes >= maxBytes || replica.ruleCharges[user] > limit/ruleReserveDivisor {
+	if user == "" || usedBytes >= maxBytes || !replica.chargeRule(user, request, limit/ruleReserveDivisor) {
 		return pb.NewInvalidError("the seals of shard %d take %d bytes of the %d that --memory leaves them on node %d; "+
 			"remove some seals or retention policies, or raise --memory", replica.shardID, usedBytes, limit, replica.host.Node)
 	}
-	if replica.ruleCharges == nil {
-		replica.ruleCharges = map[string]int64{}
-	}
-	replica.ruleCharges[strings.Clone(user)] += int64(request.SizeVT())
 	return nil
 }
 

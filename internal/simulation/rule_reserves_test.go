@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestOneUsersPoliciesBlockNoOtherUser(t *testing.T) {
 	t.Parallel()
 	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.budgets.SealBytes = 2, 4<<10 })
 	gateway := scenario.machines[0]
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range []string{"a", "b", "c", "d"} {
 		require.Nil(t, scenario.runOnGate(gateway, (&user{name: name}).grantRole))
 	}
 	require.Nil(t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
@@ -46,4 +47,18 @@ func TestOneUsersPoliciesBlockNoOtherUser(t *testing.T) {
 	offboarding := scenario.makeSealedPurge("", 9)
 	offboarding.Purge.Principal = "admin"
 	assert.Nil(t, scenario.serveWrite(gateway, offboarding).Error)
+
+	changeSeal := func(user, name string, isRemoval bool) *pb.Error {
+		request := scenario.newSealRequest(makeKeySpan(7, 8))
+		request.Name = name
+		return scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+			changeSealWithFence(gateway.node, user, request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+		})
+	}
+	for index := range 20 {
+		require.Nil(t, changeSeal("d", "job", false), "seal %d of a user who has removed all earlier ones", index)
+		require.Nil(t, changeSeal("d", "job", true))
+	}
+	require.Nil(t, changeSeal("d", "first", false))
+	require.ErrorContains(t, cmp.Or(changeSeal("d", "second", false), changeSeal("d", "third", false)), "that --memory leaves them")
 }
