@@ -76,6 +76,21 @@ wc -l <expected # prints 8
 tidemark purge status erase-bob --output json | jq -r .state # prints erased`)
 }
 
+// The scan of one channel fails, in a shell with its default options.
+func TestProcedureErasesNoPersonPartly(t *testing.T) {
+	t.Parallel()
+	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, listKeys+
+		message{"12", "general", "bob", "1", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+`
+list_keys >expected
+mkdir failing
+printf '#!/bin/sh\ncase "$*" in *12,random*) exit 3; esac\nexec %s "$@"\n' "$PWD/tidemark" >failing/tidemark
+chmod +x failing/tidemark
+cat >procedure <<'END'`+readProcedure(t, "data-modelling.md", "Erasing one person")[0]+`END
+PATH=$PWD/failing:$PATH bash procedure || true
+list_keys | diff expected -
+wc -l <expected # prints 8`)
+}
+
 func TestProcedureOffboardsOneTenant(t *testing.T) {
 	t.Parallel()
 	offboarded := message{"12", "general", "bob", "1", "h1"}

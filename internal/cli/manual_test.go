@@ -83,6 +83,17 @@ tidemark delete total
 list_values # prints old,new`)
 }
 
+// The application purges a channel in both stores after the source has written the file of its counters.
+func TestProcedureMigratesNoPurgedCounter(t *testing.T) {
+	t.Parallel()
+	procedure := readProcedure(t, "export-import.md", "Migrate from another store")[0]
+	runProcedure(t, nil, `
+printf '{"key": "general/total", "value_hex": "%016x%016x"}' 43 1 | tee snapshot-1.jsonl >counters.jsonl
+echo '{"key": "kept", "value": "old"}' >snapshot-2.jsonl`+
+		regexp.MustCompile(`(?m)^tidemark import .*counters.jsonl`).ReplaceAllString(procedure, "tidemark delete-range --prefix general/ --yes\n$0")+`
+list_values # prints old`)
+}
+
 func TestProcedureUndoesAPurgeAndReturnsToAnExport(t *testing.T) {
 	t.Parallel()
 	blocks := readProcedure(t, "export-import.md", "Undo a purge")
