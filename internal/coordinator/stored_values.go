@@ -21,9 +21,21 @@ const (
 	comparisonKeyCount  = 8 * pb.MaxMultiGetKeyCount
 )
 
+// CutoffFinder calls done with the highest cutoff of the purges of key that committed in (after, through], or with zero.
+type CutoffFinder func(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error))
+
+// comparedWrite is the write of one FindOtherValue.
+type comparedWrite struct {
+	*coordinatorpb.CommittedWrite
+	findCutoff CutoffFinder
+}
+
 // FindOtherValue reports whether the write id, which committed at commit, stored another value than a put of mutations.
-// It ignores the versions that no read can return, such as one that has lost a tie.
-func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, done func(isFound bool, failure *pb.Error)) {
+// It ignores the versions that no read can return, such as one that has lost a tie. Unless findCutoff is nil,
+// it also ignores the row of a key that was purged since: only a load can have stored that, maybe with another value.
+func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, findCutoff CutoffFinder,
+	done func(isFound bool, failure *pb.Error),
+) {
 	var puts []*pb.Mutation
 	for _, mutation := range mutations {
 		if key, value := shardpb.ComputeMutation(mutation, hlc.Timestamp(commit), nil); !mutation.Delete && !mutation.IsAdd() {
@@ -31,11 +43,11 @@ func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.
 		}
 	}
 	slices.SortFunc(puts, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
-	coordinator.compareGroups(puts, &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, done)
+	coordinator.compareGroups(puts, comparedWrite{&coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, findCutoff}, done)
 }
 
 // compareGroups is comparePuts for sorted puts. It first excludes those that a multi-get shows not to differ.
-func (coordinator *Coordinator) compareGroups(puts []*pb.Mutation, write *coordinatorpb.CommittedWrite, done func(bool, *pb.Error)) {
+func (coordinator *Coordinator) compareGroups(puts []*pb.Mutation, write comparedWrite, done func(bool, *pb.Error)) {
 	if len(puts) <= comparisonReadCount {
 		coordinator.comparePuts(puts, write, done)
 		return
@@ -98,7 +110,7 @@ func hasOtherValue(row *pb.Row, put *pb.Mutation, commit uint64) bool {
 	return row.GetTimestamp() == commit && !bytes.Equal(row.Value, put.Value)
 }
 
-func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write *coordinatorpb.CommittedWrite, done func(bool, *pb.Error)) {
+func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write comparedWrite, done func(bool, *pb.Error)) {
 	if len(puts) == 0 {
 		done(false, nil)
 		return
@@ -121,7 +133,7 @@ func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write *coordina
 	}
 }
 
-func (coordinator *Coordinator) comparePut(put *pb.Mutation, write *coordinatorpb.CommittedWrite, done func(isDifferent bool, failure *pb.Error)) {
+func (coordinator *Coordinator) comparePut(put *pb.Mutation, write comparedWrite, done func(isDifferent bool, failure *pb.Error)) {
 	commit := write.CommitTimestamp
 	buildGet := func(readTimestamp uint64) *pb.Request {
 		return &pb.Request{Get: &pb.GetRequest{Key: put.Key, ReadTimestamp: readTimestamp}}
@@ -133,10 +145,19 @@ func (coordinator *Coordinator) comparePut(put *pb.Mutation, write *coordinatorp
 		}
 		// The row may be that of another write with the same timestamp.
 		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-			return &coordinatorpb.ShardRequest{HasVersionOf: write}
+			return &coordinatorpb.ShardRequest{HasVersionOf: write.CommittedWrite}
 		}
 		job := &job{coordinator: coordinator, timeout: requestTimeout}
-		job.newKeyCall(put.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { done(response.HasVersion, response.Error) }).start()
+		readTimestamp := response.Get.ReadTimestamp
+		job.newKeyCall(put.Key, buildRequest, func(response *coordinatorpb.ShardResponse) {
+			if !response.HasVersion || readTimestamp <= commit || write.findCutoff == nil {
+				done(response.HasVersion, response.Error)
+				return
+			}
+			write.findCutoff(put.Key, hlc.Timestamp(commit), hlc.Timestamp(readTimestamp), func(cutoff hlc.Timestamp, failure *pb.Error) {
+				done(failure == nil && uint64(cutoff) < commit, failure)
+			})
+		}).start()
 	})
 }
 
@@ -164,7 +185,7 @@ func (coordinator *Coordinator) readOldestRows(buildRequest func(readTimestamp u
 
 // VerifyRetry responds with result unless write has other values than the write that it belongs to.
 func (coordinator *Coordinator) VerifyRetry(write *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
-	coordinator.FindOtherValue(write.Mutations, write.Id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
+	coordinator.FindOtherValue(write.Mutations, write.Id, result.CommitTimestamp, nil, func(isFound bool, failure *pb.Error) {
 		switch {
 		case isFound:
 			respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,

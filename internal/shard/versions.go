@@ -55,9 +55,7 @@ func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombston
 		return false, failure
 	}
 	defer view.Release()
-	// A load can give another value the same origin, and below the threshold a compaction makes that an ordinary version without an ID.
-	highestOrigin := max(state.HighestLoadedOrigin, hlc.Timestamp(state.Restore.GetTimestamp())) // A backup can have loaded rows.
-	return view.IsWrittenBy(key, readTimestamp, commit, id, readTimestamp > commit && highestOrigin >= commit)
+	return view.IsWrittenBy(key, readTimestamp, commit, id)
 }
 
 // acquireHistoryView returns a view that has all versions of query.

@@ -1,6 +1,6 @@
 # The identical rerun of a batch was refused after an import of edited rows
 
-State: fixed
+State: partly fixed
 
 **Found by:** a model tester who compared reruns with a model.
 
@@ -8,13 +8,15 @@ State: fixed
 
 **Cause:** A rerun is compared with the stored versions. Any row without a request ID whose origin was the commit timestamp counted as the batch's own.
 
-**Fix:** A shard records the highest origin that it has loaded. If that reaches the commit timestamp, and the commit has left the history, only a version with the batch's ID is compared.
-The refusal now says that the batch has committed, and as which purge.
+**Fix:** Such a load must follow a deletion of the key. If a value differs, the rerun looks for the receipt of a later purge of that key, and then ignores the row.
+The refusal says that the batch has committed, and as which purge.
+
+An unnamed point delete leaves no receipt, so after one the rerun is still refused. It writes nothing. To tell that row from the batch's own, tables and backups would have to mark each
+loaded row for as long as it exists.
 
 The first attempt ignored loaded versions. It failed the test: a compaction rewrites a loaded version as an ordinary one at its origin.
+The second compared no old version in a shard that had loaded any row as new, and [accepted other values](other-values-already-run.md).
 
-A restore counts as such a load. An import from before cluster version 4 is not recorded, and can cause the refusal until the batch's receipt expires.
+**Test:** `TestRerunIsNotComparedWithALoadedRow` in `internal/simulation`. Its case of the unnamed point delete is expected to fail.
 
-**Test:** `TestRerunIsNotComparedWithALoadedRow` in `internal/simulation`.
-
-**Cost:** One field in a shard's metadata. In a shard with such a load, an old batch's rerun with other values may get `Already run` instead of a refusal.
+**Cost:** One lookup of receipts for each differing value beyond `--history`; not measured.

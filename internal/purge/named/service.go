@@ -5,6 +5,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -16,6 +17,7 @@ type Names interface {
 	ReadClaim(name string, done func(claim *purgepb.Claim, version uint64, failure *pb.Error))
 	ReplaceClaim(name string, claim *purgepb.Claim, version uint64, done func(version uint64, failure *pb.Error))
 	FindNamedReceipt(name string, done func(*shardpb.Receipt, *pb.Error))
+	FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error))
 	IsGivenUp(receipt *shardpb.Receipt, done func(bool, *pb.Error))
 }
 

@@ -187,7 +187,7 @@ func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.Requ
 		coordinator.VerifyRetry(shardpb.CopyWrite(named.write, id, 0, result.Cutoff), result, named.respond)
 		return
 	}
-	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
+	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, named.options.Names.FindKeyCutoff, func(isFound bool, failure *pb.Error) {
 		if isFound {
 			failure = pb.NewInvalidError(
 				"the purge name %q already belongs to a write with other spans or operations: a value differs. That write has committed "+

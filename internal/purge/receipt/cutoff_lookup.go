@@ -40,6 +40,17 @@ func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Er
 	findCutoffs(service.serve, query, done)
 }
 
+// FindKeyCutoff is FindCutoffs for one key, and the purges that committed in (after, through].
+func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
+	service.FindCutoffs(CutoffQuery{Keys: [][]byte{key}, CommittedAfter: after, CommittedThrough: through}, func(found Cutoffs, failure *pb.Error) {
+		if failure != nil {
+			done(0, failure)
+		} else {
+			done(found.ByKey[0], nil)
+		}
+	})
+}
+
 // cutoffLookup is one call of FindCutoffs. Its first failure ends it.
 type cutoffLookup struct {
 	CutoffQuery
