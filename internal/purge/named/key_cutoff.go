@@ -82,9 +82,9 @@ func (named *namedWrite) checkKeys(keys [][]byte, maxKeyCount int, done func()) 
 		case err != nil:
 			respondUnavailable(err.Error())
 		case index >= 0:
-			named.respondIfFailed(pb.NewInvalidError("the purge name %q belongs to an interrupted run that has removed nothing, and the key %.200q "+
-				"was written after that run's cutoff %d. A point delete would remove the newer row; check the keys, and repeat the purge "+
-				"under another name", named.name, page.Rows[index].Key, named.getKeyCutoff()))
+			named.respondIfFailed(pb.NewInvalidError("the purge name %q belongs to an interrupted run, and the key %.200q was written after that "+
+				"run's cutoff %d. A point delete would remove the newer row, so this run has removed nothing. A delayed request of that run "+
+				"may still commit; check the keys, and repeat the purge under another name", named.name, page.Rows[index].Key, named.getKeyCutoff()))
 		default:
 			named.checkKeys(keys[keyCount:], maxKeyCount, done)
 		}
