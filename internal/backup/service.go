@@ -159,7 +159,9 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 	service.Directory.WatchSetting(name, func(encoded []byte) {
 		defer func() { service.Access.SetSuspended(service.IsSuccessionPending()) }()
 		defer service.updateChangeWriter()
-		defer service.cancelDetachedCalls(service.attachment)
+		if name == attachmentSetting {
+			defer service.cancelDetachedCalls(service.attachment)
+		}
 		if len(encoded) == 0 {
 			*destination = nil
 			return
@@ -237,7 +239,8 @@ func (service *Service) openStore(url string) (objectstore.Store, error) {
 // cancelDetachedCalls makes the stores' calls fail if the attachment previous has ended. Those on a lost repository could otherwise
 // block the node's driver, and the erasure of their rows, for ever. Callers repeat the calls on other repositories.
 func (service *Service) cancelDetachedCalls(previous *backuppb.Attachment) {
-	if previous == nil || previous.Id == service.attachment.GetId() {
+	// A node can work for an attachment of which it receives only the end.
+	if service.attachment != nil && (previous == nil || previous.Id == service.attachment.Id) {
 		return
 	}
 	service.cancelStores(errors.New("a repository was detached during the call"))
