@@ -70,6 +70,9 @@ func (client *Client) VerifyBackups(ctx context.Context, url, pageToken string) 
 
 // RestoreCluster starts or continues a restore into a new cluster. GetBackupStatus shows its progress.
 func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClusterRequest) (*pb.Restore, error) {
+	if err := client.checkUndoOption(ctx, "apply_undone", request.GetSource().GetApplyUndone()); err != nil {
+		return nil, err
+	}
 	return callBackups(ctx, client, pb.BackupsClient.RestoreCluster, cmp.Or(request, new(pb.RestoreClusterRequest)))
 }
 

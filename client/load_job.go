@@ -57,7 +57,7 @@ func (client *Client) MarkPurgeUndone(ctx context.Context, purgeID string) (undo
 
 // MarkPurgeUndoneWithOptions is MarkPurgeUndone with options.
 func (client *Client) MarkPurgeUndoneWithOptions(ctx context.Context, purgeID string, options UndoOptions) (undonePurgeIDs []string, _ error) {
-	if err := client.checkDryRun(ctx, options.IsDryRun); err != nil {
+	if err := client.checkUndoOption(ctx, "a dry run", options.IsDryRun); err != nil {
 		return nil, err
 	}
 	request := &pb.MarkPurgeUndoneRequest{PurgeId: purgeID, PolicyId: options.PolicyID, IsDryRun: options.IsDryRun}
@@ -68,15 +68,15 @@ func (client *Client) MarkPurgeUndoneWithOptions(ctx context.Context, purgeID st
 	return response.GetUndonePurgeIds(), err
 }
 
-// checkDryRun refuses a dry run that a node of an earlier release would carry out.
-func (client *Client) checkDryRun(ctx context.Context, isDryRun bool) error {
-	if !isDryRun {
+// checkUndoOption refuses an option that isSet, if a node of an earlier release would ignore it.
+func (client *Client) checkUndoOption(ctx context.Context, option string, isSet bool) error {
+	if !isSet {
 		return nil
 	}
 	routes, err := client.GetRoutes(ctx)
 	if err == nil && !version.UndoChecks.IsEnabled(routes.ClusterVersion) {
-		return newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a dry run needs cluster version %d, but the cluster has %d",
-			version.UndoChecks, routes.ClusterVersion)
+		return newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s needs cluster version %d, but the cluster has %d",
+			option, version.UndoChecks, routes.ClusterVersion)
 	}
 	return err
 }
