@@ -31,10 +31,10 @@ func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.
 }
 
 // visitPages calls RestoreSpan until the span is complete, or visit returns isLast. progress includes the page.
-func (restore *restoreCommand) visitPages(ctx context.Context, cluster *client.Client, isDryRun bool,
+func (restore *restoreCommand) visitPages(ctx context.Context, cluster *client.Client, source *pb.RestoreSource, isDryRun bool,
 	visit func(page *pb.RestoreSpanResponse, progress importer.Progress) (isLast bool),
 ) (progress importer.Progress, _ error) {
-	request := &pb.RestoreSpanRequest{Source: proto.CloneOf(&restore.source), AllowLostDeletes: restore.allowsLostDeletes, IsDryRun: isDryRun}
+	request := &pb.RestoreSpanRequest{Source: proto.CloneOf(source), AllowLostDeletes: restore.allowsLostDeletes, IsDryRun: isDryRun}
 	for {
 		page, err := callRepository(ctx, restore.app, cluster.RestoreSpan, request)
 		if err != nil {
@@ -48,17 +48,47 @@ func (restore *restoreCommand) visitPages(ctx context.Context, cluster *client.C
 	}
 }
 
-// planLiveRestore changes nothing. It asks for confirmation, unless the loads of the undone rows would be refused.
-func (restore *restoreCommand) planLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer) (*pb.Restore, error) {
-	var first *pb.RestoreSpanResponse
-	checked, err := restore.visitPages(ctx, cluster, true, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
+// checkSource changes nothing, and fails if the loads of the rows that source undoes would be refused. It returns the first page.
+func (restore *restoreCommand) checkSource(ctx context.Context, cluster *client.Client, source *pb.RestoreSource,
+) (first *pb.RestoreSpanResponse, _ error) {
+	checked, err := restore.visitPages(ctx, cluster, source, true, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
 		first = cmp.Or(first, page)
 		return progress.GetTotal() > progress.Sealed
 	})
+	if err == nil && checked.Sealed > 0 && checked.Sealed == checked.GetTotal() {
+		return nil, newExitError(exitSealed, "seals refuse every row of %s, so nothing was changed; see 'tidemark seal list'",
+			importer.FormatIDs(source.UndonePurges))
+	}
+	return first, err
+}
+
+// checkEachReference is checkSource for each of several purges, because the first call of a restore marks them all.
+func (restore *restoreCommand) checkEachReference(ctx context.Context, cluster *client.Client, timestamp uint64) error {
+	if len(restore.source.UndonePurges) < 2 {
+		return nil
+	}
+	seals, err := cluster.ListSeals(ctx, toClientSpan(restore.source.Span.GetKeySpan()))
+	if len(seals) == 0 {
+		return err
+	}
+	source := proto.CloneOf(&restore.source)
+	for _, reference := range restore.source.UndonePurges {
+		source.Timestamp, source.UndonePurges = timestamp, []string{reference}
+		if _, err := restore.checkSource(ctx, cluster, source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planLiveRestore changes nothing. It asks for confirmation, unless the loads of the undone rows would be refused.
+func (restore *restoreCommand) planLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer) (*pb.Restore, error) {
+	first, err := restore.checkSource(ctx, cluster, &restore.source)
+	if err == nil {
+		err = restore.checkEachReference(ctx, cluster, first.Restore.Source.Timestamp)
+	}
 	if err != nil {
 		return nil, err
-	} else if checked.Sealed > 0 && checked.Sealed == checked.GetTotal() {
-		return nil, newExitError(exitSealed, "seals refuse every row of the purges to undo, so nothing was changed; see 'tidemark seal list'")
 	}
 	planned := first.Restore
 	runner.PrintUnnamedPurges(first.UnnamedPurgeIds)
@@ -102,7 +132,7 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 		}
 	}
 	printProgress := restore.makeProgressLimiter()
-	progress, err := restore.visitPages(ctx, cluster, false, func(_ *pb.RestoreSpanResponse, progress importer.Progress) bool {
+	progress, err := restore.visitPages(ctx, cluster, &restore.source, false, func(_ *pb.RestoreSpanResponse, progress importer.Progress) bool {
 		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
 		return false
 	})

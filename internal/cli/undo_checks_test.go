@@ -63,6 +63,7 @@ func TestRefusedUndoChangesNothing(t *testing.T) {
 	foreignExport := writeTestFile(t, regexp.MustCompile(`"cluster_id":"\d+",`).ReplaceAllString(readTestFile(t, exports["old/"]), ""))
 	runner.requireExit(exitSuccess, "backup", "create", url)
 	runner.runPurgeAndWait("--prefix", "sealed/", "--seal", "--name", "sealed")
+	runner.runPurgeAndWait("--prefix", "other/", "--name", "other")
 	runner.requireExit(exitSuccess, "delete", "old/00000")
 	old := runner.runPurgeAndWait("--prefix", "old/", "--name", "old")
 	running, sealed := runner.startPolicy("policy/"), runner.startPolicy("sealed-policy/")
@@ -85,6 +86,8 @@ func TestRefusedUndoChangesNothing(t *testing.T) {
 	requireRefusals(
 		refusal{"import under a seal", "sealed/", exitSealed, []string{"import", fullExport, "--undo", "sealed"}},
 		refusal{"live restore under a seal", "sealed/", exitSealed, restoreLive("sealed/", "sealed")},
+		refusal{"live restore of two purges, one under a seal", "sealed/", exitSealed,
+			[]string{"backup", "restore", url, "--live", "--start", "other/", "--end", "sealed0", "--undo", "other", "--undo", "sealed", "--yes"}},
 		refusal{"policy under a seal", "sealed-policy/", exitSealed, []string{"purge", "undo", sealed.PolicyID, "--yes"}},
 		refusal{"import of a policy under a seal", "sealed-policy/", exitSealed, []string{"import", fullExport, "--undo", sealed.PolicyID}},
 		refusal{"live restore of a policy under a seal", "sealed-policy/", exitSealed, restoreLive("sealed-policy/", sealed.PolicyID)},
