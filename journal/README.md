@@ -34,6 +34,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [`erased` waits for purged shard bounds](purged-bounds.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)
+- [Ages in elapsed time](clock-history.md)
 - [Timestamp keys, several preconditions and counters](extended-writes.md)
 - [Backups that honour purges](backups.md)
 - [Change files](change-files.md)

@@ -41,6 +41,6 @@ dropped the exemption from the next shard too. Policies now wait for `recover fi
 
 ## Open
 
-- A step of most clocks is delayed only by a process that has seen it.
+- [An outage of all machines](bugs/outage-delays-retention.md) does not count towards a row's age.
 - A recovery can leave a change applied in only some shards. Repeating the change repairs that.
 - A receipt whose erasure a hold has delayed is never replaced, and expires like any other.

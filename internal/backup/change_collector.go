@@ -40,6 +40,9 @@ type changeCollector struct {
 	ruleChecksums map[[2]string]uint64
 	// lastSurveyed is the timestamp of the last survey that a shard has answered. publishedThrough is that of the last which all have.
 	lastSurveyed, publishedThrough hlc.Timestamp
+	// highestReached is the highest timestamp of a surveyed shard. While that is ahead of the clocks, only the surveys bring all
+	// shards to one timestamp, at which a restore then has every earlier write.
+	highestReached hlc.Timestamp
 	// isBehind is set if the next round should start at once.
 	isBehind bool
 }
@@ -92,7 +95,7 @@ func (collector *changeCollector) addChanges(segment *backuppb.Segment, minTimes
 		})
 	}
 	err = cmp.Or(err, collector.addExpiry(segment, catalog), collector.addSettings(segment))
-	unreadSpans, ruleError := collector.addRules(segment, max(collector.Clock.GetPhysicalTime(), hlc.Timestamp(minTimestamp)))
+	unreadSpans, ruleError := collector.addRules(segment, max(collector.Clock.GetPhysicalTime(), collector.highestReached, hlc.Timestamp(minTimestamp)))
 	if err != nil {
 		return err
 	}
@@ -161,6 +164,7 @@ func (collector *changeCollector) addRules(segment *backuppb.Segment, timestamp 
 			continue
 		}
 		checksums[bounds], collector.lastSurveyed = survey.RuleChecksum, timestamp
+		collector.highestReached = max(collector.highestReached, hlc.Timestamp(survey.HighestTimestamp))
 		summary.HighestTimestamp = max(summary.HighestTimestamp, survey.HighestTimestamp)
 		summary.RequestTimestampBound = max(summary.RequestTimestampBound, survey.RequestTimestampBound)
 	}

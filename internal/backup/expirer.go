@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -41,9 +42,25 @@ type fileListing struct {
 	err error
 }
 
-// getExpiryTime returns the time from which --keep is subtracted. The node's clock and its peers' must agree.
-func (service *Service) getExpiryTime() hlc.Timestamp {
-	return min(service.Clock.GetPhysicalTime(), hlc.FromTime(service.Loop.GetWallTime()))
+// expiryTime is a moment from which --keep is subtracted.
+type expiryTime struct {
+	// wallTime is zero while steps is unknown.
+	wallTime hlc.Timestamp
+	steps    clockhistory.Steps
+}
+
+// getExpiryTime returns the present. The node's clock and its peers' must agree.
+func (service *Service) getExpiryTime() expiryTime {
+	steps, isKnown := service.Purges.Clocks.GetSteps()
+	if !isKnown {
+		return expiryTime{}
+	}
+	return expiryTime{min(service.Clock.GetReferenceTime(), hlc.FromTime(service.Loop.GetWallTime())), steps}
+}
+
+// getCutoff returns the highest timestamp that is keep old in elapsed time.
+func (now expiryTime) getCutoff(keep time.Duration) hlc.Timestamp {
+	return now.wallTime.Add(-now.steps.GetForwardStep(keep)).Add(-keep)
 }
 
 // findFiles blocks. It sets err only for a failure after which the pass can continue.
@@ -86,7 +103,7 @@ func (expirer *expirer) finishPass(task *task, err error) {
 
 func (expirer *expirer) listFiles(writer *ledgerWriter) {
 	opened, listing := writer.ledger.Repository, &fileListing{erased: writer.Directory.GetWatermarks()}
-	listing.cutoff = writer.getExpiryTime().Add(-time.Duration(writer.target.Status.Repository.Schedule.KeepSeconds) * time.Second)
+	listing.cutoff = writer.getExpiryTime().getCutoff(time.Duration(writer.target.Status.Repository.Schedule.KeepSeconds) * time.Second)
 	writer.startTask(func(task *task) {
 		err := task.runBlocking(func() error { return listing.findFiles(opened) })
 		if err == nil {
@@ -152,7 +169,7 @@ func (task *task) removeExpiredFiles(target *backuppb.Attachment) error {
 	if err := task.syncSetting(attachmentSetting); err != nil || task.attachment.GetId() != target.Id {
 		return err
 	}
-	listing := &fileListing{cutoff: now.Add(-task.getKeep())}
+	listing := &fileListing{cutoff: now.getCutoff(task.getKeep())}
 	ledger, err := task.loadLedger(target.Status.Repository.Url, target.RepositoryId)
 	if err != nil || ledger.State.Summary.WriterClusterId != uint64(task.ClusterID) {
 		return err

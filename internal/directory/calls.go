@@ -103,6 +103,9 @@ type serviceSearch struct {
 	failureCount int
 }
 
+// GetLeader returns the node that is last known to lead the directory, or zero.
+func (directory *Directory) GetLeader() identity.NodeID { return directory.getServiceLeader() }
+
 func (directory *Directory) getServiceLeader() identity.NodeID {
 	return identity.NodeID(directory.options.SystemRoutes.Find(nil).GetLeaderNodeId())
 }

@@ -10,6 +10,8 @@ type StepFilter struct {
 	// While hasStepped, the physical time has disagreed with origin since stepTime.
 	hasStepped bool
 	stepTime   time.Duration
+	// lowestOrigin is the lowest origin that the physical time has implied since stepTime.
+	lowestOrigin Timestamp
 	// startTime is when origin was first set.
 	startTime time.Duration
 }
@@ -34,9 +36,14 @@ func (filter *StepFilter) GetTime(clock *Clock, delay time.Duration) Timestamp {
 		filter.startTime = now
 	}
 	if !filter.hasStepped {
-		filter.stepTime = now
+		filter.stepTime, filter.lowestOrigin = now, origin
 	}
-	filter.hasStepped = filter.origin != 0 && time.Duration(origin-filter.origin).Abs() > clock.maxOffset && now-filter.stepTime < delay
+	filter.lowestOrigin = min(filter.lowestOrigin, origin)
+	if now-filter.stepTime >= delay && filter.origin != 0 { // A further step forwards has not lasted yet.
+		filter.origin = min(max(filter.origin, filter.lowestOrigin), origin)
+		filter.stepTime, filter.lowestOrigin = now, origin
+	}
+	filter.hasStepped = filter.origin != 0 && time.Duration(origin-filter.origin).Abs() > clock.maxOffset
 	if !filter.hasStepped {
 		filter.origin = origin
 	}

@@ -12,6 +12,7 @@ func TestStepFilterDelaysOnlyForwardSteps(t *testing.T) {
 	clock, filter := NewClock(source, time.Second), StepFilter{}
 	for index, step := range []struct{ offsetHours, expectedHours time.Duration }{
 		{0, 0}, {5, 0}, {0, 0}, {-5, -5}, {0, 0}, {5, 0}, {5, 0}, {5, 5}, {9, 5}, {0, 0},
+		{0, 0}, {5, 0}, {5, 0}, {9, 5}, {9, 5}, {9, 9},
 	} {
 		source.monotonicTime += time.Minute
 		trueTime := MinValidTimestamp.Add(source.monotonicTime)

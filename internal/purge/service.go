@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/purge/limit"
 	"github.com/wilvane/tidemark/internal/purge/named"
@@ -62,6 +63,7 @@ type Service struct {
 	Receipts  *receipt.Service
 	Retention *retention.Service
 	Enforcer  *retention.Enforcer
+	Clocks    *clockhistory.Tracker
 	names     *named.Service
 	options   Options
 	backups   Backups
@@ -89,9 +91,12 @@ func New(options Options) *Service {
 		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
 		CheckGate: options.Directory.CheckGate,
 	}
+	service.Clocks = clockhistory.StartTracker(clockhistory.Options{
+		Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Directory: options.Directory,
+	})
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
-		Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: service.mayHaveLostPolicies,
+		Clocks: service.Clocks, Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: service.mayHaveLostPolicies,
 	})
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,

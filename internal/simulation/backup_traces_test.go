@@ -154,9 +154,14 @@ func (cluster *backupCluster) startStalledBackup() {
 	cluster.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.DueShardCount > 0 && status.Error != "" })
 }
 
-// skipKeep lets the default --keep pass.
+// skipKeep lets the default --keep pass while the processes are stopped and their machines run.
 func (cluster *backupCluster) skipKeep() {
-	cluster.world.AdvanceWallTime(30 * 24 * time.Hour)
+	const keep = 30 * 24 * time.Hour
+	cluster.world.AdvanceWallTime(keep)
+	for _, running := range cluster.listRunning() {
+		running.kill(time.Millisecond)
+		running.lastBoot.StartUptime += keep
+	}
 	cluster.runFor(3 * cluster.erasureDeadline)
 }
 

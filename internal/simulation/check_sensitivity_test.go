@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,9 @@ func TestFastCountdownAndSkewShortenAHold(t *testing.T) {
 	scenario.clockRate, scenario.clockSkew = 2, skew
 	scenario.holdLatestWrite(duration)
 	setClocks(skew)
-	isExpired := func() bool { return len(scenario.machines[0].node.Purges.Holds.ListHolds()) == 0 }
+	// Any other node learns of the expiry only with its next report.
+	leader := scenario.machines[slices.IndexFunc(scenario.machines, func(next *machine) bool { return next.node.Directory.IsLeader() })]
+	isExpired := func() bool { return len(leader.node.Purges.Holds.ListHolds()) == 0 }
 	scenario.runFor(duration - 2*skew - 50*time.Millisecond)
 	require.False(t, isExpired())
 	require.True(t, scenario.runUntil(isExpired, 2*skew))

@@ -54,6 +54,7 @@ func TestAnswerToAJoinDoesNotGrowWithEachRecovery(t *testing.T) {
 	requireCall(scenario, func(gateway *node.Node, done func(*pb.PreSplitResponse, *pb.Error)) {
 		gateway.Directory.PreSplit([][]byte{bytes.Repeat([]byte("k"), boundBytes)}, nil, done)
 	})
+	scenario.runFor(time.Second) // PreSplit returns before the shard has split.
 	measureAnswerAfterRecoveries := func(recoveryCount int) int {
 		for range recoveryCount {
 			scenario.recoverAmong(scenario.machines)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -134,14 +135,24 @@ func (history *retentionHistory) listSources(receipt *shardpb.Receipt) []*retent
 	})
 }
 
-// checkPurgeAge requires that the purge of a policy stays in its span, and removes no young row unless most clocks have been wrong.
+// checkPurgeAge requires that the purge of a policy stays in its span, and removes no young row, whatever the wall clocks.
+// Only right wall clocks also bound its cutoff.
 func (cluster *cluster) checkPurgeAge(receipt *shardpb.Receipt) {
-	hasRightClocks := 2*len(cluster.observed.hadWrongClock) < cluster.getReplicationFactor() && cluster.skippedTime == 0 && cluster.clockRate <= 1
+	hasRightMonotonicClocks := cluster.skippedTime == 0 && cluster.clockRate <= 1
+	hasRightClocks := 2*len(cluster.observed.hadWrongClock) < cluster.getReplicationFactor() && hasRightMonotonicClocks
+	span, rowAge := receipt.Spans[0].GetKeySpan(), time.Duration(math.MaxInt64)
+	isInSpan := func(mutation checker.Mutation) bool { return span.ContainsKey([]byte(mutation.Key)) }
+	for _, write := range cluster.history.writes {
+		if write.Commit != 0 && write.Commit <= receipt.Cutoff && slices.ContainsFunc(write.Mutations, isInSpan) {
+			rowAge = min(rowAge, cluster.getTime()-write.StartTime)
+		}
+	}
 	age := cluster.world.GetWallTime().Sub(hlc.Timestamp(receipt.Cutoff).ToTime())
 	if !slices.ContainsFunc(cluster.history.retention.listSources(receipt), func(source *retentionChange) bool {
-		return source.span.ContainsSpan(receipt.Spans[0].GetKeySpan()) && (!hasRightClocks || age >= source.keep+maxClockOffset)
+		return source.span.ContainsSpan(span) && (!hasRightClocks || age >= source.keep+maxClockOffset) &&
+			(!hasRightMonotonicClocks || rowAge >= source.keep)
 	}) {
-		cluster.reportFailure("retention: no policy permits the purge %v, whose cutoff is %v old", receipt, age)
+		cluster.reportFailure("retention: no policy permits the purge %v, whose cutoff is %v old, and its youngest row %v", receipt, age, rowAge)
 	}
 }
 

@@ -85,9 +85,7 @@ func TestWrongClocksRemoveNoYoungRow(t *testing.T) {
 		scenario.putKey(1, 1)
 		for _, voter := range scenario.listVoters()[:wrongCount] {
 			voter.setClockOffset(24 * time.Hour)
-			if wrongCount < founderCount { // A new process has seen no step.
-				voter.kill(time.Millisecond)
-			}
+			voter.kill(time.Millisecond)
 		}
 		scenario.runFor(30 * time.Second)
 		scenario.requireVisibleKeys(1)

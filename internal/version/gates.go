@@ -46,6 +46,8 @@ const (
 	PartialBatches Gate = 4
 	// LoadedOrigins makes a shard record the highest origin of its loaded rows.
 	LoadedOrigins Gate = 4
+	// ClockHistory makes the nodes exchange and store the cluster's elapsed time and the steps of its clocks.
+	ClockHistory Gate = 4
 	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
 	UndoChecks Gate = 4
 )

@@ -15,7 +15,7 @@ State: outside the fault model
 ## What is left
 
 A larger step shortens the history by the excess, which `TestHistoryOutlastsALastingForwardStepOfAllClocks` shows. Each leader that starts
-under a step also advances the threshold by one GC interval, and a second step within one history is followed with the first.
+under a step also advances the threshold by one GC interval.
 
 **No fix covers every step.** Let H be the history and D the erasure deadline, and take S between D − H and D. A row is purged, and then:
 

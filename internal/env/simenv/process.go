@@ -30,6 +30,7 @@ type Process struct {
 	world       *World
 	index       int // Position in start order.
 	bootID      identity.BootID
+	machineBoot env.MachineBoot
 	clockOffset time.Duration
 	transport   *Transport
 
@@ -71,6 +72,12 @@ func (world *World) StartProcess() *Process {
 
 // GetBootID returns the process's random, non-zero boot ID.
 func (process *Process) GetBootID() identity.BootID { return process.bootID }
+
+// GetMachineBoot implements env.Loop. The boot is unknown until SetMachineBoot.
+func (process *Process) GetMachineBoot() env.MachineBoot { return process.machineBoot }
+
+// SetMachineBoot is called before the loop runs.
+func (process *Process) SetMachineBoot(boot env.MachineBoot) { process.machineBoot = boot }
 
 // GetWallTime implements env.Clock.
 func (process *Process) GetWallTime() time.Time {

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
 	"github.com/wilvane/tidemark/internal/store"
@@ -20,8 +21,6 @@ const (
 	// defaultMinPeriod leaves half of the permitted lag for the clock offset, the tick, the search and the delete.
 	defaultMinPeriod = retentionset.MinLag / 2
 	ticksPerPeriod   = 5
-	// clockStepDelay is how long a forward step of most clocks must last before rows age by it.
-	clockStepDelay = time.Hour
 	// maxActivePassCount bounds the passes that wait for their deletes. Only one searches at a time.
 	maxActivePassCount = 16
 )
@@ -33,6 +32,7 @@ type EnforcerOptions struct {
 	Loop        env.Loop
 	Executor    env.Executor
 	Clock       *hlc.Clock
+	Clocks      *clockhistory.Tracker
 	Store       *store.Store
 	Coordinator *coordinator.Coordinator
 	Logger      *slog.Logger
@@ -51,8 +51,7 @@ type Stats struct {
 
 // Enforcer removes the due rows of the shards that its node leads. It belongs to the node's loop.
 type Enforcer struct {
-	options    EnforcerOptions
-	clockSteps hlc.StepFilter
+	options EnforcerOptions
 	// passes are in key order, and then by class.
 	passes      []*pass
 	replicas    []*replica.Replica
@@ -98,19 +97,21 @@ func StartEnforcer(options EnforcerOptions) *Enforcer {
 // GetStats returns the values of the last tick.
 func (enforcer *Enforcer) GetStats() Stats { return enforcer.stats }
 
-// getSafeTime returns a time that no right clock was behind when it stamped a row, or zero without the peers' median time.
-func (enforcer *Enforcer) getSafeTime() hlc.Timestamp {
+// getSafeTime returns a time that no leader's clock is behind, and the steps that have led to it. It returns zero while those are unknown.
+func (enforcer *Enforcer) getSafeTime() (hlc.Timestamp, clockhistory.Steps) {
 	clock := enforcer.options.Clock
-	if !clock.HasReference() {
-		return 0
+	steps, isKnown := enforcer.options.Clocks.GetSteps()
+	if !isKnown {
+		return 0, steps
 	}
-	return min(enforcer.clockSteps.GetTime(clock, clockStepDelay), clock.GetReferenceTime()).Add(-2 * clock.GetMaxOffset())
+	return min(clock.GetPhysicalTime(), clock.GetReferenceTime()).Add(-2 * clock.GetMaxOffset()), steps
 }
 
 func (enforcer *Enforcer) runTick() {
 	options := &enforcer.options
 	options.Loop.Schedule(options.MinPeriod/ticksPerPeriod, enforcer.runTick)
-	safeTime, now := enforcer.getSafeTime(), options.Loop.GetMonotonicTime()
+	safeTime, steps := enforcer.getSafeTime()
+	now := options.Loop.GetMonotonicTime()
 	enforcer.updatePasses(now)
 	enforcer.stats.OverdueShardCount = 0
 	var overdueShardID identity.ShardID
@@ -121,7 +122,7 @@ func (enforcer *Enforcer) runTick() {
 		}
 		if safeTime != 0 && !next.isActive {
 			next.hasFailed = false
-			next.scheduleSearch(safeTime, now, options.MinPeriod<<next.class)
+			next.scheduleSearch(safeTime, steps, now, options.MinPeriod<<next.class)
 		}
 	}
 	enforcer.startStep()
@@ -158,13 +159,13 @@ func (enforcer *Enforcer) updatePasses(now time.Duration) {
 
 // scheduleSearch begins a search once for each period, and for each searchVersion. The times are the same for every
 // leader of the shard, so a new one finds no row that its predecessor has left, and logs no further delete.
-func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, now, period time.Duration) {
+func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Steps, now, period time.Duration) {
 	const phaseCount = 64
 	phase := hlc.Timestamp(period) / phaseCount * hlc.Timestamp(uint64(pass.shardID)*37%phaseCount)
 	elapsed, state := (safeTime+phase)%hlc.Timestamp(period), pass.leader.GetState()
 	version := searchVersion{state.Descriptor.GetMergeGeneration(), state.Retention.GetClassSummary(pass.class).LastChange}
 	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version) || safeTime < pass.search.time {
-		next := search{class: pass.class, time: safeTime - elapsed}
+		next := search{class: pass.class, time: safeTime - elapsed, steps: steps}
 		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration {
 			next.changedAfter = pass.version.lastChange
 		}

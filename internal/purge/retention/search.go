@@ -2,10 +2,12 @@ package retention
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -26,12 +28,18 @@ type dueRegion struct {
 type search struct {
 	class int
 	// time is that from which the ages are measured.
-	time hlc.Timestamp
+	time  hlc.Timestamp
+	steps clockhistory.Steps
 	// changedAfter excludes the policies with a timestamp at or below it.
 	changedAfter hlc.Timestamp
 	// The regions below regionStart are finished, and no row from there to nextKey is due.
 	regionStart, nextKey []byte
 	isFinished           bool
+}
+
+// getCutoff returns the highest timestamp that is keep old in elapsed time. It never rises with keep.
+func (search *search) getCutoff(keep time.Duration) hlc.Timestamp {
+	return subtractAge(search.time.Add(-search.steps.GetForwardStep(keep)), keep)
 }
 
 // runStep continues the search in a view that has every write of state. It may block.
@@ -41,10 +49,10 @@ func (search *search) runStep(view *lsm.View, state *shard.State) (due []dueRegi
 		search.isFinished = true
 		return nil, nil
 	}
-	maxCutoff, rowBudget := subtractAge(search.time, state.Retention.GetClassSummary(search.class).ShortestKeep), maxStepRowCount
+	maxCutoff, rowBudget := search.getCutoff(state.Retention.GetClassSummary(search.class).ShortestKeep), maxStepRowCount
 	finder := view.NewOldRowFinder(maxCutoff, max(state.HighestTimestamp, view.GetGCThreshold()))
 	for region, policy := range state.Retention.ListRegions(remaining) {
-		cutoff := subtractAge(search.time, policy.Keep)
+		cutoff := search.getCutoff(policy.Keep)
 		isSelected := policy.Keep != 0 && policy.GetClass() == search.class && policy.Timestamp > search.changedAfter
 		if !isSelected || !region.EndsAfter(search.nextKey) || cutoff == hlc.MinOrigin {
 			continue

@@ -25,6 +25,9 @@ func (runner *Runner) Post(callback func()) {
 // GetCycleTime implements env.Loop.
 func (runner *Runner) GetCycleTime() time.Duration { return runner.GetMonotonicTime() }
 
+// GetMachineBoot implements env.Loop.
+func (*Runner) GetMachineBoot() env.MachineBoot { return env.MachineBoot{} }
+
 // Defer implements env.Loop.
 func (runner *Runner) Defer(_ env.Phase, callback func()) { runner.Post(callback) }
 
