@@ -13,25 +13,31 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 func TestLeadershipsOfAFailedNodeAreDividedEvenly(t *testing.T) {
-	for failedIndex := range 5 {
-		t.Run(fmt.Sprint("node ", failedIndex+1), func(t *testing.T) {
+	for trial := range 40 {
+		failedIndex, startDelay := trial%5, time.Duration(trial/5)*137*time.Millisecond
+		t.Run(fmt.Sprint("node ", failedIndex+1, " after ", startDelay), func(t *testing.T) {
 			cluster := newTestCluster(t, 5, directory.Tuning{})
+			cluster.world.RunFor(startDelay)
 			cluster.preSplit(20)
 			cluster.world.RunFor(20 * time.Second)
 			failed := cluster.nodes[failedIndex]
-			failedCount := failed.countLeaderships()
+			failedLeaders := slices.DeleteFunc(failed.Store.AppendReplicas(nil), func(local *replica.Replica) bool { return !local.IsLeader() })
+			failedCount := len(failedLeaders)
 			require.GreaterOrEqual(t, failedCount, 3)
 			cluster.killNodes(failed)
-			var gains []int
-			for _, survivor := range cluster.listLiveNodes() {
-				gains = append(gains, -survivor.countLeaderships())
-			}
 			cluster.world.RunFor(100 * time.Millisecond)
+			// Only the failed node's shards count, because the balancer may transfer others meanwhile.
+			gains := make([]int, len(cluster.listLiveNodes()))
 			for index, survivor := range cluster.listLiveNodes() {
-				gains[index] += survivor.countLeaderships()
+				for _, previous := range failedLeaders {
+					if survivor.Store.FindReplica(previous.GetShardID()).IsLeader() {
+						gains[index]++
+					}
+				}
 			}
 			require.Equal(t, (failedCount+1)/2, slices.Max(gains), "node %d led %d shards; the others gained %v", failed.id, failedCount, gains)
 		})
