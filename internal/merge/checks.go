@@ -2,6 +2,7 @@ package merge
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -54,6 +55,11 @@ func (service *Service) checkDrainProgress(state *shard.State, awaitsReceipts bo
 }
 
 func (service *Service) handleVoterRequest(_ identity.NodeID, request *mergepb.VoterRequest, respond func(*mergepb.Response)) {
+	if voter := identity.NodeID(request.RelayedNodeId); voter != 0 {
+		request.RelayedNodeId = 0
+		callNode(service, voterMethod, voter, request, respond)
+		return
+	}
 	if merged := request.Merged.GetShard(); merged != nil {
 		service.getRoutes(merged.GetShardID().IsSystem()).Update(request.Merged)
 		service.Store.RemoveReplacedShards(merged)
@@ -74,7 +80,7 @@ func (service *Service) handleVoterRequest(_ identity.NodeID, request *mergepb.V
 func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescriptor, done func(isCheckpointed bool)) {
 	hasCheckpoint, remainingCount := map[identity.ReplicaID]bool{}, len(successor.Replicas)
 	for _, member := range successor.Replicas {
-		callNode(service, voterMethod, member.GetNode(), &mergepb.VoterRequest{ReplacedSource: source}, func(response *mergepb.Response) {
+		service.queryVoter(member.GetNode(), successor, source, func(response *mergepb.Response) {
 			if remainingCount == 0 {
 				return
 			}
@@ -86,6 +92,28 @@ func (service *Service) queryMergeCheckpoint(successor, source *pb.ShardDescript
 			}
 		})
 	}
+}
+
+// queryVoter asks voter for its checkpoint, and after a failed call also through a random node of either shard.
+// A cut link would otherwise keep the source, and the rows that later purges remove.
+func (service *Service) queryVoter(voter identity.NodeID, successor, source *pb.ShardDescriptor, done func(*mergepb.Response)) {
+	callNode(service, voterMethod, voter, &mergepb.VoterRequest{ReplacedSource: source}, func(response *mergepb.Response) {
+		relays := slices.DeleteFunc(slices.Concat(successor.Replicas, source.Replicas), func(member *pb.ReplicaDescriptor) bool {
+			return member.GetNode() == voter || member.GetNode() == service.NodeID
+		})
+		if code := response.Error.GetCode(); response.Error == nil || len(relays) == 0 ||
+			code == pb.ErrorCode_ERROR_CODE_CONFLICT || code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+			done(response)
+			return
+		}
+		relay := relays[service.Random.IntN(len(relays))].GetNode()
+		callNode(service, voterMethod, relay, &mergepb.VoterRequest{ReplacedSource: source, RelayedNodeId: uint32(voter)}, func(relayed *mergepb.Response) {
+			if relayed.Error != nil { // The refusal of a relay of release 0.9.0 says nothing about voter.
+				relayed = response
+			}
+			done(relayed)
+		})
+	})
 }
 
 // prepareVoter starts the rewrite that would otherwise block the apply of BEGIN, and fails until none is needed.

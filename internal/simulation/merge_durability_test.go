@@ -90,3 +90,19 @@ func (scenario *scenario) runUntilSourceIsErased(erasedCount int) {
 		return len(holders) <= founderCount-erasedCount
 	})
 }
+
+// A voter of the source reaches only two of the target's five.
+func TestMergedSourceIsErasedBehindCutLinks(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.machineCount = 2, 2*founderCount })
+	scenario.runFor(2 * time.Second)
+	separated := scenario.moveSourceToAddedMachines()[1]
+	scenario.transferLeader(firstShard, scenario.machines[0])
+	for _, voter := range scenario.machines[2:founderCount] {
+		scenario.cutLink(separated, voter)
+	}
+	scenario.offerMerge()
+	scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen)
+	scenario.runFor(10 * time.Second)
+	require.False(t, separated.node.Store.HasShardFiles(sourceShard))
+}

@@ -451,8 +451,10 @@ type VoterRequest struct {
 	Merged *tidemarkpb.Route `protobuf:"bytes,2,opt,name=merged,proto3" json:"merged,omitempty"`
 	// Fail with CONFLICT until the checkpoint of a replica has replaced this source.
 	ReplacedSource *tidemarkpb.ShardDescriptor `protobuf:"bytes,3,opt,name=replaced_source,json=replacedSource,proto3" json:"replaced_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the recipient passes the request on to that node.
+	RelayedNodeId uint32 `protobuf:"varint,4,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterRequest) Reset() {
@@ -504,6 +506,13 @@ func (x *VoterRequest) GetReplacedSource() *tidemarkpb.ShardDescriptor {
 		return x.ReplacedSource
 	}
 	return nil
+}
+
+func (x *VoterRequest) GetRelayedNodeId() uint32 {
+	if x != nil {
+		return x.RelayedNodeId
+	}
+	return 0
 }
 
 type Response struct {
@@ -612,11 +621,12 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"isLastPass\x12/\n" +
 	"\x13tombstone_timestamp\x18\a \x01(\x06R\x12tombstoneTimestamp\x12\x10\n" +
 	"\x03key\x18\b \x01(\fR\x03key\x12#\n" +
-	"\rkey_timestamp\x18\t \x01(\x06R\fkeyTimestamp\"\xad\x01\n" +
+	"\rkey_timestamp\x18\t \x01(\x06R\fkeyTimestamp\"\xd5\x01\n" +
 	"\fVoterRequest\x12*\n" +
 	"\x11prepare_target_id\x18\x01 \x01(\x04R\x0fprepareTargetId\x12*\n" +
 	"\x06merged\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x06merged\x12E\n" +
-	"\x0freplaced_source\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x0ereplacedSource\"\xc3\x01\n" +
+	"\x0freplaced_source\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x0ereplacedSource\x12&\n" +
+	"\x0frelayed_node_id\x18\x04 \x01(\rR\rrelayedNodeId\"\xc3\x01\n" +
 	"\bResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x120\n" +

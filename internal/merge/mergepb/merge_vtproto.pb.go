@@ -420,6 +420,11 @@ func (m *VoterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedNodeId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReplacedSource != nil {
 		if vtmsg, ok := interface{}(m.ReplacedSource).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -757,6 +762,9 @@ func (m *VoterRequest) SizeVT() (n int) {
 			l = proto.Size(m.ReplacedSource)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelayedNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayedNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1757,6 +1765,25 @@ func (m *VoterRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNodeId", wireType)
+			}
+			m.RelayedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2944,6 +2971,25 @@ func (m *VoterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNodeId", wireType)
+			}
+			m.RelayedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
