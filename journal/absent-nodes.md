@@ -49,5 +49,5 @@ absence, and no disk held one of their values.
 
 - A node that has returned delays all keys until it has rewritten its log, and so does a regressed node.
 - A shard that has merged waits for any node that stops within the next erasure deadline.
-- A leader can log a cross-shard write and stop before any follower has it. If no retry is logged either, no shard knows of those values, which never were rows.
+- Below cluster version 4, a leader can log a cross-shard write and stop before any follower has it, so that no shard knows of those values. Now it [commits the exposure first](bugs/known-unreplicated-write.md).
 - The delay `unreachable_node` names every silent node while a purge is not erased, even one that it does not wait for.

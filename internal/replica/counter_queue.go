@@ -8,6 +8,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
@@ -28,7 +29,7 @@ type counterQueue struct {
 	writes map[tombstone.RequestID]*queuedWrite
 	// lastWrites has the newest write of each counter that a new one must follow.
 	lastWrites map[string]*queuedWrite
-	// running are the writes that the log has, or that have a prepared part in the shard.
+	// running are the writes that the log has, that wait for their exposure, or that have a prepared part in the shard.
 	running          []*queuedWrite
 	isCheckScheduled bool
 }
@@ -189,7 +190,10 @@ func (proposer *proposer) releaseQueuedWrites() {
 	var ready []*queuedWrite
 	state, leadership, now := replica.state, replica.leadership, replica.host.Loop.GetMonotonicTime()
 	queue.running = slices.DeleteFunc(queue.running, func(write *queuedWrite) bool {
-		isFinished := state.FindPending(write.id) == nil && state.FindPrepared(write.id) == nil && !proposer.unapplied.containsID(write.id)
+		isFinished := state.FindPending(write.id) == nil && state.FindPrepared(write.id) == nil && !proposer.unapplied.containsID(write.id) &&
+			!slices.ContainsFunc(proposer.deferred, func(deferred deferredProposal) bool {
+				return deferred.write != nil && shardpb.ConvertRequestID(deferred.write.Id) == write.id
+			})
 		if write.isStalled = now-write.startTime >= counterStallTimeout; isFinished || write.isStalled {
 			ready = queue.detachWrite(write, ready)
 		}

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	maxForeignPrefixBytes = 64
 	// foreignTimestampMask rounds timestamps up by at most 0.27 s, so that few cross-shard writes change the Exposure.
 	foreignTimestampMask = 1<<28 - 1
+	// foreignKeyLease is how far a record of foreign keys reaches past its command, so that the next writes need none of their own.
+	// It is part of the replicated format, and exceeds the time in which a participant must log its part.
+	foreignKeyLease = 4 * time.Second
 )
 
 // Exposure says which nodes besides its replicas may hold entries of a shard: former replicas, and those of the target of a
@@ -87,16 +92,38 @@ func (state *State) applyRecordExposure(record *shardpb.RecordExposure, timestam
 	if record.GetIsUnlisted() {
 		state.exposeToAllNodes(timestamp)
 	}
+	if record != nil && record.ForeignPrefixLength != nil {
+		state.leaseForeignKeys(*record.ForeignPrefixLength, timestamp)
+	}
 }
 
 // recordForeignKeys records the keys outside the shard in write, which may be nil. Their own shards cannot do that: they
 // never hear of a write that this one refuses. It stores no key, because a purge could not erase that.
 func (state *State) recordForeignKeys(write *pb.WriteRequest, timestamp hlc.Timestamp) {
-	span := state.Descriptor.GetKeySpan()
-	if !slices.ContainsFunc(write.GetMutations(), func(mutation *pb.Mutation) bool { return !span.ContainsKey(mutation.Key) }) {
-		return
+	if hasMutationOutside(write, state.Descriptor.GetKeySpan()) {
+		state.leaseForeignKeys(state.computeForeignPrefixLength(write), timestamp)
 	}
-	ownKey := write.GetHomeKey()
+}
+
+func hasMutationOutside(write *pb.WriteRequest, span keyspan.Span) bool {
+	return slices.ContainsFunc(write.GetMutations(), func(mutation *pb.Mutation) bool { return !span.ContainsKey(mutation.Key) })
+}
+
+// MustRecordForeignKeys reports whether a leader must apply NewRecordForeignKeys before it logs write after an entry with
+// previousTimestamp. No survivor may ever see the write's entry, whose erasure watermark is at most that timestamp.
+func (state *State) MustRecordForeignKeys(write *pb.WriteRequest, previousTimestamp hlc.Timestamp) bool {
+	return version.EarlyExposure.IsEnabled(state.ClusterVersion) && hasMutationOutside(write, state.GetLoggedSpan(previousTimestamp))
+}
+
+// NewRecordForeignKeys returns the command that records the keys of write outside the shard.
+func (state *State) NewRecordForeignKeys(write *pb.WriteRequest) *shardpb.Command {
+	record := &shardpb.RecordExposure{ForeignPrefixLength: new(state.computeForeignPrefixLength(write))}
+	return &shardpb.Command{Kind: &shardpb.Command_RecordExposure{RecordExposure: record}}
+}
+
+// computeForeignPrefixLength returns the length of a prefix that each key of write outside the shard shares with one inside it.
+func (state *State) computeForeignPrefixLength(write *pb.WriteRequest) uint32 {
+	span, ownKey := state.Descriptor.GetKeySpan(), write.GetHomeKey()
 	if !span.ContainsKey(ownKey) { // The entry follows a split.
 		ownKey = span.Start
 	}
@@ -106,7 +133,14 @@ func (state *State) recordForeignKeys(write *pb.WriteRequest, timestamp hlc.Time
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
-	state.addForeignKeys(uint32(len(prefix)), uint64(timestamp)|foreignTimestampMask)
+	return uint32(len(prefix))
+}
+
+func (state *State) leaseForeignKeys(prefixLength uint32, timestamp hlc.Timestamp) {
+	if version.EarlyExposure.IsEnabled(state.ClusterVersion) {
+		timestamp = timestamp.Add(foreignKeyLease)
+	}
+	state.addForeignKeys(prefixLength, uint64(timestamp)|foreignTimestampMask)
 }
 
 func (state *State) addForeignKeys(prefixLength uint32, timestamp uint64) {

@@ -35,7 +35,7 @@ func (machine *Machine) applyLoad(load *shardpb.Load, timestamp hlc.Timestamp, r
 		if row.Timestamp == 0 || row.Timestamp > load.FilterTimestamp {
 			return fmt.Errorf("row %d of a load has origin %d, expected 1 to %d", index, row.Timestamp, load.FilterTimestamp)
 		}
-		if !isChanged[index] && state.acceptsLoadedKey(row.Key) {
+		if !isChanged[index] && state.acceptsLoadedKey(row.Key) && !state.wasUnsealedAfter(row.Key, filterTimestamp) {
 			machine.tree.PutLoaded(row.Key, row.Value, hlc.Timestamp(row.Timestamp), timestamp)
 			result.IsLoaded[index] = true
 			if version.LoadedOrigins.IsEnabled(state.ClusterVersion) {
@@ -57,6 +57,11 @@ func (state *State) acceptsLoadedKey(key []byte) bool {
 	span := keyspan.FromKey(key)
 	return !state.HasSealingPart(span) &&
 		!slices.ContainsFunc(state.Prepared, func(prepared *PreparedWrite) bool { return prepared.Overlaps(span) })
+}
+
+// wasUnsealedAfter reports whether key may have had a seal above filterTimestamp, for which another attempt has left out its row.
+func (state *State) wasUnsealedAfter(key []byte, filterTimestamp hlc.Timestamp) bool {
+	return version.LoadFences.IsEnabled(state.ClusterVersion) && state.hasSealRemovalAfter([]keyspan.Span{keyspan.FromKey(key)}, filterTimestamp)
 }
 
 // advanceDeleteThreshold follows the GC threshold as far as the shard's load jobs permit.

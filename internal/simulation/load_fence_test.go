@@ -38,6 +38,16 @@ func TestAbandonedLoadStoresNoRowThatItsCallLeftOut(t *testing.T) {
 			chunk.FenceTimestamp = chunk.AsOf + uint64(200*time.Millisecond)
 			scenario.requireFencedReplay(chunk, resultSealed, func() { scenario.requireSealChange(scenario.span, true) })
 		},
+		"seal comes and goes between the filter and the log": func(scenario *loadScenario) {
+			chunk := scenario.makeChunk(oldOrigin)
+			chunk.FenceTimestamp = chunk.AsOf
+			scenario.requireResultDespite(chunk, resultStaleFence, func() {
+				scenario.requireSealChange(scenario.span, false)
+				scenario.requireResults(chunk, resultSealed)
+				scenario.requireSealChange(scenario.span, true)
+			})
+			scenario.requireOrigin(0)
+		},
 		"present row is purged by age": func(scenario *loadScenario) {
 			commit := scenario.putRow()
 			scenario.requireFencedReplay(scenario.makePlainChunk(0), resultSuperseded, func() { scenario.purgeRow(commit) })

@@ -50,6 +50,12 @@ const (
 	ClockHistory Gate = 4
 	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
 	UndoChecks Gate = 4
+	// LoadFences makes a load skip the keys whose seal was removed after its filter.
+	LoadFences Gate = 4
+	// EarlyExposure makes a home shard commit a bound on the keys of other shards before it logs them.
+	EarlyExposure Gate = 4
+	// DecidedWriteKeys makes a Decide drop the values from the home shard's pending record.
+	DecidedWriteKeys Gate = 4
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -90,10 +96,13 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
 
-	"tidemark.shard.v1.Metadata.highest_loaded_origin": LoadedOrigins,
-	"tidemark.v1.CommitPlan.key_cutoff":                NameCutoffs,
-	"tidemark.purge.v1.Claim.key_cutoff":               NameCutoffs,
-	"tidemark.shard.v1.Receipt.has_puts":               PartialBatches,
+	"tidemark.shard.v1.Metadata.highest_loaded_origin":       LoadedOrigins,
+	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
+	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,
+	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
+
+	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
+	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's

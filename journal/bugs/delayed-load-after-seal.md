@@ -12,8 +12,8 @@ live attempt from an abandoned one.
 
 **Fix:** A chunk has a `fence_timestamp`. An attempt filters at or above it, so whatever follows an answer is above the fences of all earlier
 attempts. A row that would be loaded gets the result `STALE_FENCE` if a seal of its key may have been removed above the fence. The client sends such rows
-again with a later fence, which nobody does for an abandoned attempt.
-`RestoreSpan` has the same field, and ends its page at the first stale row.
+again with a later fence, which nobody does for an abandoned attempt. From cluster version 4, apply also skips a key whose seal was removed
+after the filter. `RestoreSpan` has the same field, and ends its page at the first stale row.
 
 Rejected on paper:
 
