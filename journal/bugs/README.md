@@ -3,7 +3,7 @@
 | Bug | State |
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](accepted-loss-dead-shard.md) | open |
-| [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | open |
+| [An unfinished cross-shard write keeps its purged values while a shard has no quorum](acknowledged-value-stays.md) | partly fixed |
 | [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | fixed |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
@@ -446,9 +446,9 @@
 | [After a merge, a load may not wait for the receipt of a purge of the source's keys](load-skips-receipts-after-merge.md) | fixed |
 | [A loss of the logs after a merge also loses the source's old rows](lost-log-after-merge.md) | fixed |
 | [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | open |
-| [A merge freezes a source that is written faster than it is copied](merge-freezes-busy-source.md) | partly fixed |
+| [A merge freezes a source that is written faster than it is copied](merge-freezes-busy-source.md) | fixed |
 | [A merge loses a loaded row if the source's leader changes during the copy](merge-loses-restored-row.md) | fixed |
-| [A merge moves the rows of a shard into one with fewer voters](merge-lowers-voter-count.md) | open |
+| [A merge moves the rows of a shard into one with fewer voters](merge-lowers-voter-count.md) | fixed |
 | [After a split and a merge, a scan returns purged rows from the page cache](merge-revives-cached-page.md) | fixed |
 | [The recipe for an online migration resets counters](migration-resets-counters.md) | fixed |
 | [A name with a client's explicit cutoff accepted any other cutoff](name-reused-with-other-cutoff.md) | fixed |
@@ -478,7 +478,7 @@
 | [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
 | [A refused undo left its purge `undone`](refused-undo-marks-purge.md) | fixed |
 | [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
-| [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | fixed |
+| [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | partly fixed |
 | [A refused cross-shard batch takes nodes that are short of CPU beyond their memory](resent-batch-memory.md) | open |
 | [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | open |
 | [Less than `--keep` minus `--every` is restorable](restorable-period-too-short.md) | fixed |
@@ -530,3 +530,41 @@
 | [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
 | [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
 | [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | open |
+| [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | open |
+| [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
+| [A brief forward step of most clocks deletes every earlier backup](clock-step-deletes-backups.md) | fixed |
+| [After a brief forward step of most clocks, the default restore omits later writes](clock-step-freezes-restore-point.md) | fixed |
+| [While timestamps are ahead of the clocks, an unavailable shard does not count as stale](clock-step-hides-stale-span.md) | open |
+| [After a forward step of most clocks and a restart, retention removes young rows](clock-step-removes-young-rows.md) | fixed |
+| [Cut links keep the source of a merge, and its rows past the erasure deadline](cut-link-keeps-merged-source.md) | fixed |
+| [A destroyed node keeps a purged bound from being merged away](destroyed-node-blocks-erasure.md) | fixed |
+| [The manual's erasure of one person reports success after a failed scan](erasure-recipe-skips-failed-scan.md) | fixed |
+| [Each split of the merged shard restarts the erasure of a bound](growing-neighbor-delays-erasure.md) | fixed |
+| [An import that named a policy left it running](import-undo-leaves-policy-running.md) | fixed |
+| [A load job keeps the deleted keys of other tenants in its shards](job-keeps-neighbor-keys.md) | fixed |
+| [The key of a row that a point delete removed stays a bound](known-bound-after-point-delete.md) | fixed |
+| [A purged key stays a bound if the span gets a newer row](known-bound-in-busy-span.md) | fixed |
+| [The receipts of a retention policy keep the key of a removed row](known-bound-in-policy-receipt.md) | open |
+| [A purged bound stays in the stored watermarks](known-bound-in-watermarks.md) | fixed |
+| [A neighbor's load job lets a purge be erased before its bound](known-bound-under-job.md) | fixed |
+| [A recovery from damaged disks loses a legal hold and a revocation](known-recovery-loses-hold-and-revocation.md) | partly fixed |
+| [A receipt says `erased` while a stopped leader's log holds the value, in a write that no follower got](known-unreplicated-write.md) | fixed |
+| [A live undo of several purges marked one whose rows were all sealed](live-undo-marks-sealed-purge.md) | fixed |
+| [A live undo just after its purge was refused, with harmful advice](live-undo-precedes-change-files.md) | fixed |
+| [A shard without a copy keeps a recovery unfinished for good](lost-shard-blocks-recovery-finish.md) | fixed |
+| [A merge after a hold's release returns erased purges to `committed`](merge-after-hold-reverts-erased.md) | fixed |
+| [The manual's migration brings back a purged counter](migration-revives-purged-counter.md) | fixed |
+| [Replicas of two releases disagree about the mark of a bound](mixed-releases-mark-split-differently.md) | fixed |
+| [A narrower purge lets an earlier one be erased before its bound](narrower-purge-erased-early.md) | fixed |
+| [A node that cannot write to the repository keeps leading, so its shards get no backups](node-without-repository-keeps-leading.md) | fixed |
+| [A cluster of release 0.9.0 ignored `--apply-undone`](old-cluster-ignores-apply-undone.md) | fixed |
+| [A batch with other values got `Already run` after a restore or an import](other-values-already-run.md) | fixed |
+| [After all machines were off, rows and backup files expire late](outage-delays-retention.md) | unfixable |
+| [A bound stays after a retention policy has removed its rows](policy-purge-keeps-bound.md) | fixed |
+| [The first run of a purge by key commits after the refusal of its rerun](refused-rerun-leaves-first-run.md) | partly fixed |
+| [Removed seals use up their user's reserve](seal-reserve-never-refunded.md) | fixed |
+| [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
+| [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
+| [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | open |
+| [The undo of one purge returned rows that only another had removed](undo-returns-surviving-rows.md) | fixed |
+| [Unresolved writes with over 256 keys stop the backups of all keys between them](unresolved-batch-stalls-neighbors.md) | fixed |
