@@ -311,3 +311,25 @@ func TestStoredWatermarksKeepNoDeletedBound(t *testing.T) {
 		scenario.requireKeyErasure(scenario.purgeKeys(3, 4), key, scenario.runBriefly)
 	})
 }
+
+// Each compaction of one node takes three erasure deadlines.
+func TestLaggingNodeKeepsNoDeletedBound(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, configureAutomaticMerges)
+	scenario.putEveryKey()
+	key := scenario.splitAtNewRow()
+	scenario.runFor(scenario.erasureDeadline)
+	held := keyspan.Span{Start: makeKey(8)}
+	require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.createHold("case", held, 0, done) }))
+	scenario.runFor(2 * scenario.erasureDeadline)
+	slow := scenario.machines[founderCount-1].process
+	slow.SetTaskLatency(env.TaskBackground, simenv.Latency{Min: 60 * time.Second, Max: 61 * time.Second})
+	scenario.purgeKeys(4, 8)
+	scenario.runFor(30 * time.Second)
+	receipt := scenario.purgeKeys(3, 4)
+	scenario.runFor(2 * scenario.erasureDeadline)
+	slow.SetTaskLatency(env.TaskBackground, simenv.Latency{})
+	isErased := func() bool { return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED }
+	require.True(t, scenario.waitUntil(isErased, 10*scenario.erasureDeadline))
+	assert.Zero(knownbug.ExpectFailure(t, "lagging-node-keeps-bound"), scenario.countKey(key))
+}

@@ -12,6 +12,7 @@ State: fixed
 they expire. And by reading, if the watermarks on the two sides of a bound still differ at its merge, `fleet/cluster` has the key until the purge is erased, and its
 replaced versions for up to one more erasure deadline. Lowering one side would return erased purges to `committed`.
 
-**Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`. No test shows what is left.
+**Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`. Five
+attempts with a lagging node did not show the key in `fleet/cluster`.
 
 **Cost:** Receipts expire later while a shard between the same bounds of holds lags. Not measured.
