@@ -38,9 +38,6 @@ func (machine *Machine) applyLoad(load *shardpb.Load, timestamp hlc.Timestamp, r
 		if !isChanged[index] && state.acceptsLoadedKey(row.Key) && !state.wasUnsealedAfter(row.Key, filterTimestamp) {
 			machine.tree.PutLoaded(row.Key, row.Value, hlc.Timestamp(row.Timestamp), timestamp)
 			result.IsLoaded[index] = true
-			if version.LoadedOrigins.IsEnabled(state.ClusterVersion) {
-				state.HighestLoadedOrigin = max(state.HighestLoadedOrigin, hlc.Timestamp(row.Timestamp))
-			}
 		}
 	}
 	return nil

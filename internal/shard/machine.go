@@ -215,7 +215,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds,
 		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
-		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore, HighestLoadedOrigin: hlc.Timestamp(metadata.HighestLoadedOrigin),
+		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore,
 	}
 	return state.indexRecords()
 }
@@ -233,7 +233,6 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
 		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
-		HighestLoadedOrigin: uint64(state.HighestLoadedOrigin),
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

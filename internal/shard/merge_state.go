@@ -76,7 +76,6 @@ func (state *State) addSourceState(source *State) {
 	if source.Restore.GetId() > state.Restore.GetId() || source.Restore.GetTimestamp() > state.Restore.GetTimestamp() {
 		state.Restore = source.Restore
 	}
-	state.HighestLoadedOrigin = max(state.HighestLoadedOrigin, source.HighestLoadedOrigin)
 	state.HighestCutoff = max(state.HighestCutoff, source.HighestCutoff)
 	state.exposeToAllNodes(source.HighestTimestamp)
 	for _, foreign := range source.Exposure.GetForeignKeys() {

@@ -307,7 +307,6 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"request_threshold":            new(inheritField("20", "30", "30")),
 	"seal_removal_timestamp":       new(inheritField("20", "30", "30")),
 	"highest_cutoff":               new(inheritField("20", "30", "30")),
-	"highest_loaded_origin":        new(inheritField("20", "30", "30")),
 	"first_point_delete_timestamp": new(inheritField("30", "20", "20")),
 	"first_range_delete_timestamp": new(inheritField("30", "20", "20")),
 	"cluster_version":              new(inheritField("2", "2", "2")),

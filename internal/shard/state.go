@@ -34,8 +34,6 @@ type State struct {
 	FirstPointDelete, FirstRangeDelete hlc.Timestamp
 	// UndonePurgeIDs name the purges whose rows a load may have restored. Split-off shards inherit them.
 	UndonePurgeIDs UndonePurgeIDs
-	// HighestLoadedOrigin is the highest origin of the rows that the shard and its ancestors have loaded at cluster version 4 or later.
-	HighestLoadedOrigin hlc.Timestamp
 	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
 	HighestCutoff hlc.Timestamp
 	// Split-off shards inherit Exposure.

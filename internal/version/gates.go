@@ -44,8 +44,6 @@ const (
 	NameCutoffs Gate = 4
 	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
 	PartialBatches Gate = 4
-	// LoadedOrigins makes a shard record the highest origin of its loaded rows.
-	LoadedOrigins Gate = 4
 	// ClockHistory makes the nodes exchange and store the cluster's elapsed time and the steps of its clocks.
 	ClockHistory Gate = 4
 	// UndoChecks adds the dry runs of loads and of undo marks, and the system row that fences a mark against revocations.
@@ -96,7 +94,6 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
 
-	"tidemark.shard.v1.Metadata.highest_loaded_origin":       LoadedOrigins,
 	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,
 	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
