@@ -9,8 +9,8 @@ State: fixed
 **Cause:** A round waits for its requests, whose shortest timeout was a minute.
 
 **Fix:** Each call is repeated on a new connection once it has transferred no byte for 4 s, then 10 s, and fails after a minute more. A short timeout
-of the whole call was rejected, because it fails large files. An exclusive creation starts at 10 s: on a slow server each repetition would conflict
-with its own first attempt. A write to a `file://` repository cannot be withdrawn, and is not repeated.
+of the whole call was rejected, because it fails large files. An exclusive creation starts at 10 s, and [recognizes the file](slow-store-stops-ledger.md)
+of its own first attempt. A write to a `file://` repository cannot be withdrawn, and is not repeated.
 
 **Test:** `TestStalledRequestIsRepeated` in `internal/backup/objectstore`.
 

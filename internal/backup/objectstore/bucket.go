@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -24,6 +25,9 @@ import (
 
 // maxAttemptCount is low because the callers repeat failed work, and report why.
 const maxAttemptCount = 3
+
+// callIDMetadata is the key of the user metadata that identifies the CreateFile of an object.
+const callIDMetadata = "Tidemark-Call-Id"
 
 // bucketStore holds files under a prefix of an S3 bucket.
 type bucketStore struct {
@@ -97,28 +101,48 @@ func (store *bucketStore) ReadFile(name string, offset, byteCount int64) (data [
 	return data, convertError("read", name, err)
 }
 
-// CreateFile omits the shortest timeout: on a slow server, each repetition would find the file of the first attempt.
+// CreateFile omits the shortest timeout, after which a slow server would get most files twice. A repetition may find the file of
+// the stalled attempt, and recognizes it by its call ID. Equal content would not do, because concurrent writers can have that.
 func (store *bucketStore) CreateFile(name string, data []byte) error {
-	var options minio.PutObjectOptions
+	callID := rand.Text()
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{callIDMetadata: callID}}
 	options.SetMatchETagExcept("*")
-	return store.putObject(name, data, options, store.stallTimeouts[1:])
+	attemptCount, err := store.putObject(name, data, options, store.stallTimeouts[1:])
+	if attemptCount > 1 && errors.Is(err, fs.ErrExist) && store.readCallID(name) == callID {
+		return nil
+	}
+	return err
+}
+
+// readCallID returns that of the CreateFile which has stored name, or "" if it cannot be read.
+func (store *bucketStore) readCallID(name string) (callID string) {
+	_ = store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+		info, err := store.client.StatObject(ctx, store.bucket, path.Join(store.prefix, name), minio.StatObjectOptions{})
+		callID = info.UserMetadata[callIDMetadata]
+		return err
+	})
+	return callID
 }
 
 func (store *bucketStore) ReplaceFile(name string, data []byte) error {
-	return store.putObject(name, data, minio.PutObjectOptions{}, store.stallTimeouts)
+	_, err := store.putObject(name, data, minio.PutObjectOptions{}, store.stallTimeouts)
+	return err
 }
 
-func (store *bucketStore) putObject(name string, data []byte, options minio.PutObjectOptions, stallTimeouts []time.Duration) error {
+func (store *bucketStore) putObject(name string, data []byte, options minio.PutObjectOptions, stallTimeouts []time.Duration,
+) (attemptCount int, err error) {
 	hash, key := sha256.Sum256(data), path.Join(store.prefix, name)
 	options.DisableContentSha256 = true // One hash of the whole body replaces those of its chunks.
-	return convertError("write", name, store.runAttempts(transferTimeout, stallTimeouts, func(ctx context.Context) error {
+	err = store.runAttempts(transferTimeout, stallTimeouts, func(ctx context.Context) error {
+		attemptCount++
 		info, err := store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]),
 			options)
 		if err == nil {
 			store.hasVersionID.Store(info.VersionID != "" && info.VersionID != "null")
 		}
 		return err
-	}))
+	})
+	return attemptCount, convertError("write", name, err)
 }
 
 // CheckVersioning asks the server only after a version ID, which some servers return for every bucket. The credentials may not

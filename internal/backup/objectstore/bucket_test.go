@@ -3,8 +3,10 @@ package objectstore
 import (
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,6 +79,42 @@ func TestStalledRequestIsRepeated(t *testing.T) {
 			}
 			require.NoError(t, test.call(store))
 			require.Zero(t, lateCount.Load())
+		})
+	}
+}
+
+// The server stores the file of the first request, or of another writer, and never responds to that request.
+func TestRepeatedCreationRecognizesItsOwnFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOwnFile bool
+		expected  error
+	}{"own file": {true, nil}, "another writer's file": {false, fs.ErrExist}} {
+		t.Run(name, func(t *testing.T) {
+			var stored atomic.Pointer[http.Header]
+			var hasStalled atomic.Bool
+			store := openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				isCreated := request.Method == http.MethodPut && stored.CompareAndSwap(nil, new(request.Header.Clone()))
+				switch {
+				case request.Method == http.MethodHead:
+					for key, values := range *stored.Load() {
+						if strings.HasPrefix(key, "X-Amz-Meta-") {
+							writer.Header()[key] = values
+						}
+					}
+					writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				case isCreated && !test.isOwnFile:
+				case hasStalled.CompareAndSwap(false, true):
+					<-request.Context().Done()
+				default:
+					writer.WriteHeader(http.StatusPreconditionFailed)
+				}
+			})
+			if !test.isOwnFile {
+				require.NoError(t, store.CreateFile("segments/1", []byte("rows")))
+			}
+			store.stallTimeouts = []time.Duration{time.Second, time.Second, time.Minute}
+			require.ErrorIs(t, store.CreateFile("segments/1", []byte("rows")), test.expected)
 		})
 	}
 }

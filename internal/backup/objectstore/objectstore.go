@@ -25,7 +25,7 @@ import (
 type Store interface {
 	// ReadFile returns byteCount bytes from offset on, or fewer if the file ends. It fails with fs.ErrNotExist for a missing file.
 	ReadFile(name string, offset, byteCount int64) ([]byte, error)
-	// CreateFile fails with fs.ErrExist if the file exists, even if a repeated attempt of this call has created it.
+	// CreateFile fails with fs.ErrExist if the file exists. That may be the file of an earlier attempt of this call.
 	CreateFile(name string, data []byte) error
 	ReplaceFile(name string, data []byte) error
 	// ListDirectory returns, in order, the first maxCount names of files and directories that sort after the name after.
