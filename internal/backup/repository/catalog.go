@@ -14,14 +14,15 @@ import (
 )
 
 // AddChangeFiles adds the writer's new change files to the catalog, which the next checkpoint stores. It omits the known
-// streams that end below activeSince. A missing or corrupt file leaves a gap in the coverage, which each call tries to fill.
-// damage describes the newest gap that remains.
+// streams that end below activeSince. A missing or corrupt file leaves a gap in the coverage, which each call tries to fill,
+// also for an earlier writer. damage describes the newest gap that remains.
 func (ledger *Ledger) AddChangeFiles(activeSince hlc.Timestamp) (damage, err error) {
 	known := ledger.mapChangeStreams()
 	streams, err := ledger.listStreams(changeDirectory)
 	var unread []fileRange
 	for _, stream := range streams {
-		if known[stream] == nil || known[stream].EndTimestamp >= uint64(activeSince) {
+		isActive := known[stream] == nil || known[stream].EndTimestamp >= uint64(activeSince)
+		if isActive && stream.GetWriterID() == ledger.State.Summary.WriterClusterId {
 			unread = append(unread, fileRange{stream, known[stream].GetLastSequence() + 1, objectstore.Unlimited})
 		}
 	}
@@ -58,10 +59,9 @@ func (ledger *Ledger) mapChangeStreams() map[Stream]*backuppb.ChangeStream {
 	return known
 }
 
-// addFileRanges adds the writer's files in ranges. It returns the errors of those that are listed but invalid, by the range of each alone.
+// addFileRanges adds the files in ranges. It returns the errors of those that are listed but invalid, by the range of each alone.
 func (ledger *Ledger) addFileRanges(ranges []fileRange) (corruptions map[fileRange]error, err error) {
 	catalog, summary, known := ledger.State.Catalog, ledger.State.Summary, ledger.mapChangeStreams()
-	ranges = slices.DeleteFunc(ranges, func(next fileRange) bool { return next.stream.GetWriterID() != summary.WriterClusterId })
 	namesByRange := make([][]FileName, len(ranges))
 	err = ledger.store.RunConcurrently(len(ranges), func(index int) error {
 		next := ranges[index]

@@ -73,6 +73,24 @@ func TestMissingChangeFileIsDamageUntilItReappears(t *testing.T) {
 	}
 }
 
+func TestChangeFileThatWasMissingAtATakeOverIsAddedOnceItReappears(t *testing.T) {
+	for index := range 3 {
+		writer, names := startStream(t)
+		name := names[index].getPath()
+		data := writer.memory.Files[name]
+		delete(writer.memory.Files, name)
+		_ = writer.addChangeFiles()
+		writer.appendSegment(&backuppb.Segment{Summary: &backuppb.Summary{WriterClusterId: secondWriterID}, Catalog: writer.State.Catalog})
+		require.ErrorIs(t, writer.findDamage(), fs.ErrNotExist, "file %d", index)
+
+		writer.memory.Files[name] = data
+		// The fenced writer's later file stays out of the catalog.
+		writer.writeFile(FileName{names[0].Stream, 5, 50}, allKeys, 50, 60, nil)
+		require.NoError(t, writer.findDamage(), "file %d", index)
+		require.Equal(t, []string{"1: 12-50"}, writer.describePeriods(), "file %d", index)
+	}
+}
+
 // The summary has no file cutoff, as in release 0.9.0.
 func TestChangeFileThatTheStoreDeniesForAWhileLeavesNoGap(t *testing.T) {
 	for index := range 4 {
