@@ -25,9 +25,10 @@ func (source *source) planClusterRestore(selected *pb.RestoreSource) (*pb.Restor
 	if err != nil {
 		return nil, nil, err
 	}
-	if selected.Timestamp == 0 && !selected.AllowStale && restore.LedgerTimestamp+uint64(repository.MaxLag) < plan.Timestamp {
+	completeThrough := max(restore.LedgerTimestamp, source.GetLastRestoredTimestamp())
+	if selected.Timestamp == 0 && !selected.AllowStale && completeThrough+uint64(repository.MaxLag) < plan.Timestamp {
 		return nil, nil, pb.NewInvalidError("%s: the rows reach timestamp %d, but the ledger only %d, so it may lack purges, seals, policies, holds "+
-			"and roles of that time; choose a time with --at, or use --allow-stale", source.url, plan.Timestamp, restore.LedgerTimestamp)
+			"and roles of that time; choose a time with --at, or use --allow-stale", source.url, plan.Timestamp, completeThrough)
 	}
 	source.describeShortenedHolds(restore, plan)
 	return restore, plan, nil

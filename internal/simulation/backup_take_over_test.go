@@ -133,6 +133,23 @@ func TestChangeFilesContinueATakeOverThatHasNoBase(t *testing.T) {
 	}
 }
 
+// The new writer can append only the two segments of its take-over, so the ledger's timestamp stays that of the lost cluster.
+func TestRepositoryIsRestorableAsSoonAsATakeOverIsComplete(t *testing.T) {
+	t.Parallel()
+	first := startLongHistorySource(t)
+	first.putKeys(1, 2)
+	first.waitForAllWrites()
+	second := first.startNextCluster()
+	second.runFor(time.Minute)
+	firstFailingName := fmt.Sprintf("segments/%010d", second.readRepository(second.store.Files).State.Sequence+3)
+	second.failFiles(firstFailingName)
+	second.completeRestore(nil, true)
+	third := second.startNextCluster()
+	third.requireIntactRepository()
+	third.completeRestore(nil, false)
+	require.Equal(t, first.scanAllRows(), third.scanAllRows())
+}
+
 func TestDefaultRestoreIsRefusedWhileASuccessorHasNoBase(t *testing.T) {
 	t.Parallel()
 	source := startLongHistorySource(t)

@@ -116,6 +116,15 @@ func (ledger *Ledger) CheckDefaultPlan(plan *Plan, allowsStale bool) *pb.Error {
 		"choose a time with --at%s", servingID, plan.WriterID, formatTimestamp(plan.Timestamp), advice)
 }
 
+// GetLastRestoredTimestamp returns the rows_timestamp of the last take-over that has one, or zero. That writer has begun with the
+// ledger's purges, rules and settings, so the ledger lacks none of them at that timestamp, even before ledger_timestamp has reached it.
+func (ledger *Ledger) GetLastRestoredTimestamp() (timestamp uint64) {
+	for _, takeOver := range ledger.State.Catalog.TakeOvers {
+		timestamp = max(timestamp, takeOver.Restored.GetRowsTimestamp())
+	}
+	return timestamp
+}
+
 // ListOriginalHolds returns the ledger's legal holds, with the timestamps that they had before a take-over shortened them.
 func (ledger *Ledger) ListOriginalHolds() []*pb.Hold {
 	holds := slices.Clone(ledger.State.Settings.GetLegalHolds())
