@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -113,7 +114,8 @@ func (writer *ledgerWriter) runRound() error {
 		if appendError == nil {
 			appendError = addURL(writer.getURL(), writer.appendSegment(writer.ledger, segment))
 		}
-		if appendError != nil && !writer.hasAppended { // A newly loaded ledger has not helped.
+		// A newly loaded ledger has not helped. A conflict shows that the repository accepts segments.
+		if appendError != nil && !writer.hasAppended && !errors.Is(appendError, repository.ErrConflict) {
 			writer.fallbackExpirer.removeFilesWithoutAppend(writer.Service, writer.target)
 		}
 		writer.appendTime, writer.hasAppended, writer.hasFailed = now, true, appendError != nil

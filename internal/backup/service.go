@@ -273,9 +273,13 @@ func (task *task) loadLedger(url string, repositoryID uint64) (ledger *repositor
 	return ledger, addURL(url, err)
 }
 
-func (task *task) appendSegment(ledger *repository.Ledger, segment *backuppb.Segment) error {
+// appendSegment returns the ledger's error unconverted, so that it can match repository.ErrConflict.
+func (task *task) appendSegment(ledger *repository.Ledger, segment *backuppb.Segment) (err error) {
 	nonce := task.Random.Uint64()
-	err := task.runBlocking(func() error { return ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval) })
+	_ = task.runBlocking(func() error {
+		err = ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval)
+		return nil
+	})
 	if err == nil {
 		task.recordWrite()
 	}

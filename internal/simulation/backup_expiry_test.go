@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ import (
 // restrictedStore refuses the calls that its functions select. They may be nil.
 type restrictedStore struct {
 	*objectstore.Memory
-	refusesWrite, refusesRemoval, hidesDirectory func(name string) bool
+	refusesWrite, refusesRemoval, hidesDirectory, hasConflict func(name string) bool
 }
 
 var errRefusedByStore = errors.New("the store refuses the call")
@@ -28,6 +29,8 @@ var errRefusedByStore = errors.New("the store refuses the call")
 func (store *restrictedStore) CreateFile(name string, data []byte) error {
 	if store.refusesWrite != nil && store.refusesWrite(name) {
 		return errRefusedByStore
+	} else if store.hasConflict != nil && store.hasConflict(name) {
+		return fs.ErrExist
 	}
 	return store.Memory.CreateFile(name, data)
 }
@@ -201,6 +204,24 @@ func TestFileThatCannotBeRemovedDelaysNoOtherAndIsNoDamage(t *testing.T) {
 			source.requireIntactRepository()
 		})
 	}
+}
+
+// A new leader's first append can conflict with the last of the previous one. The repository then accepts segments, so the
+// catalog must lose each file before the store does.
+func TestConflictingAppendRemovesNoFileOfTheCatalog(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 4, 10)
+	store := source.restartWithRestrictedStore()
+	source.putAndWaitForCoverage()
+	store.hasConflict = func(name string) bool { return strings.HasPrefix(name, "segments/") }
+	source.runFor(time.Second)
+	oldFiles := source.listDataFiles()
+	source.runFor(13 * time.Second)
+	require.Equal(t, oldFiles, source.selectExistingFiles(oldFiles))
+	store.hasConflict = nil
+	source.putAndWaitForCoverage()
+	source.runFor(3 * time.Second)
+	source.requireIntactRepository()
+	require.NotEqual(t, oldFiles, source.selectExistingFiles(oldFiles))
 }
 
 func TestFullRepositoryExpiresItsFilesAndResumes(t *testing.T) {
