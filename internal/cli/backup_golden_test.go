@@ -15,16 +15,36 @@ import (
 // "added" and "purged/change". Only the ledger has the later purge of "purged/", whose name is "golden".
 func TestRepositoryOfAnEarlierReleaseIsRestored(t *testing.T) {
 	t.Parallel()
+	rows, purges := restoreGoldenRepository(t, "0.8.0")
+	require.Equal(t, []string{"added=change", "kept=base", "overwritten=change"}, rows)
+	require.Contains(t, purges, "golden")
+}
+
+// The first writer's base has "kept", "overwritten" and "purged/base". It then puts "overwritten" and "purged/change", purges "purged/"
+// under the name "first", and puts "rolled-back". The second writer takes over at the time before that purge, of which release 0.9.0
+// keeps no record. It puts "added", "removed/row" and "overwritten", and purges "removed/" under the name "second".
+func TestTakeOverOfAnEarlierReleaseIsRestored(t *testing.T) {
+	t.Parallel()
+	rows, purges := restoreGoldenRepository(t, "0.9.0")
+	require.Equal(t, []string{"added=second", "kept=base", "overwritten=second"}, rows)
+	require.Regexp(t, "(?s)second.*first", purges)
+
+	const rolledBackCommitTimestamp = "1799549078328473260"
+	rows, _ = restoreGoldenRepository(t, "0.9.0", "--at", rolledBackCommitTimestamp)
+	require.Equal(t, []string{"kept=base", "overwritten=first", "rolled-back=first"}, rows)
+}
+
+// restoreGoldenRepository verifies the repository of release, and restores it with flags. purges is the output of "purge list".
+func restoreGoldenRepository(t *testing.T, release string, flags ...string) (rows []string, purges string) {
+	t.Helper()
 	directory, nodes := t.TempDir(), localtest.StartCluster(t, local.Options{NodeCount: 1})
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/repository-0.8.0")))
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/repository-"+release)))
 	runner := newCommandRunner(t, nodes)
 	runner.requireExit(exitSuccess, "backup", "verify", "file://"+directory)
-	runner.requireExit(exitSuccess, "backup", "restore", "file://"+directory, "--drill", "--yes")
-	var actual []string
+	runner.requireExit(exitSuccess, append([]string{"backup", "restore", "file://" + directory, "--drill", "--yes"}, flags...)...)
 	for row, err := range dialNodes(t, nodes).Scan(t.Context(), client.NewSpan([]byte("a"), []byte("z")), client.ScanOptions{}).All() {
 		require.NoError(t, err)
-		actual = append(actual, string(row.Key)+"="+string(row.Value))
+		rows = append(rows, string(row.Key)+"="+string(row.Value))
 	}
-	require.Equal(t, []string{"added=change", "kept=base", "overwritten=change"}, actual)
-	require.Contains(t, runner.requireExit(exitSuccess, "purge", "list").stdout, "golden")
+	return rows, runner.requireExit(exitSuccess, "purge", "list").stdout
 }
