@@ -3,6 +3,19 @@
 These suspicions are neither reproduced nor refuted. They are model-labelled, and by reading unless stated. A lead becomes a [bug](bugs/README.md) once it repeats.
 Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
+## Could lose data, keep purged data or answer wrongly
+
+| Lead | Where |
+|---|---|
+| A restore finds the IDs of held tombstones by commit timestamp, which two shards can share after a clock step. | `backup/` |
+| One checked record had a count of 19 instead of 18. A load that the record did not observe probably explains it, but that is not proved. | `load/` |
+| A split by size inside a large held, purged span during a restore can leave a purged key as a bound. | `backup/` |
+| A node without a copy of the restore's record does not pause retention policies. | `purge/retention` |
+| If a copy of a cluster appends to the repository first, the original is fenced for good. | `backup/` |
+| A failure between stopping a policy and marking its purges as undone leaves the policy stopped. | `cli/importer/undo.go` |
+| A recovery can give up a kept purge, if a log has no checkpoint or has a retry of that finished purge. | `recovery/log_report.go` |
+| A merge's source is erased before a quorum of the target has a checkpoint, on a full disk or beside voters of 0.9.0. | `store/replaced_shards.go` |
+
 ## Could crash, hang or break another promise
 
 | Lead | Where |
@@ -10,11 +23,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | An audit at `df8c563` failed its `recovery` promise: a write from the time of an isolation was refused because its shard had evicted results. Seen in one run of two. | `shard/`, `/audit/` |
 | A directory leader that loses only its RPC channel keeps leading, and no purge's state can be read. | `directory/` |
 | A shard ran about 25 erasure compactions without input tables. Seen in three runs. | `store/scheduler` |
-| A restore reads every change file since the base for each span, so days of changes may take far longer than an hour. | `backup/` |
 | A repository without its newest change file passes `backup verify`, and restores an earlier time. Seen. | `backup/` |
-| A `recover` that loses the command that opened a restored shard leaves that shard closed. | `backup/` |
 | Two failures just as a follower discards its outdated tables can leave it without a snapshot. | `store/outdated_tables.go` |
-| Blocked forwarded reads can fill a shard's read window, and delay its other reads. | `coordinator/` |
 | After a pause under 1,000 clients, the p99 stayed 87 times the normal one in one run of three, on a contended host. | `routing/prober.go` |
 | `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fails on one of twelve other seeds, so leaderships can still flap on equally slow disks. | `liveness/` |
 | A node that was stopped half of the time kept leading, in one run on a busy machine. | `liveness/` |
@@ -36,7 +46,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | After a long stall of all disks, `node drain` said that a node can be stopped while it still led. Seen once. | `directory/drain.go` |
 | The skipped spans of a replica outgrow a log segment. | `store/skippedsplit` |
 | Nodes of 64 MiB with 100 shards lagged and refused puts for over a minute after their faults. Seen once, at a load average of 120. | `replica/lag.go` |
-| A receipt expires while a restored disk holds its rows. | `purge/retention.go` |
 | The Go client counts learners when it decides to refresh addresses. | `/client/probes.go` |
 | Far below the disk reserve, erasure was overdue in three runs, and two others did not repair a damaged log. Seen, without controls. | `store/diskspace` |
 | Each restart renews the log's budget on a nearly full disk. | `replica/log_budget.go` |
@@ -46,6 +55,25 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Python endpoints that answer a probe, but reach no leader, hold an attempt for 10 s instead of 4 s. | `/clients/python/src/tidemark/_connection.py` |
 | With `Status.IsVerified` [one sync later](bugs/stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/scheduler` |
+| A feed's catch-up on one hot key looks quadratic: 7,500 of 20,000 versions took 60 s. Seen. | `feed/` |
+| After stalls longer than `--history`, latest multi-gets failed with `BELOW_GC_THRESHOLD`. Seen four times. | `coordinator/` |
+| A paused node that the directory's leader does not watch delayed `backup create` by 51 s. Seen once. | `backup/` |
+| With three lasting cut links, erasure stayed overdue on purged bounds, and `verify` ran for over 90 s. Seen. | `directory/purged_bounds.go` |
+| After two lost disks, a cut link between two other voters and a restart of one of those, a shard waited and `status` advised `recover`. Seen once. | `replica/rejoin/` |
+| In a partition of four and three nodes, neither side serves the feed of a shard whose majority is on the smaller side. | `feed/service.go` |
+| While a wide parent lags, a node refuses the snapshots of all its children. | `store/shard_list.go` |
+| A checkpoint during each slow load of the catalog restarts a take-over. | `backup/` |
+| With `--every` below about 70 s, the restorable period can be seconds too short. | `backup/` |
+| A hung write to a `file://` repository blocks that node's change files until it returns, or the repository is detached. | `backup/` |
+| After deletions in a full repository, `backup list` overstates and `backup verify` fails, until later passes. | `backup/` |
+| In an unattached repository of 0.9.0, an expired stream that no checkpoint has makes a restore need `--at`. | `backup/repository` |
+| With shards of 2 MiB and a deadline of 36 s, the erasure lag [reached 40 s](size-and-age.md). Seen before the fix for purged bounds. | `store/scheduler` |
+| Nodes of 256 MiB reached 338 MiB while an overloaded machine stalled. Seen before 0.1.0. | `server/` |
+| After two voters resumed from a pause, a shard had [no leader for 7 to 34 s](audit.md). Seen in 2 of 56 trials, before the present elections. | `replica/` |
+| One first scan of overlapping purges after a restart was [74 times slower](size-and-age.md). The cause that was fixed is unproven. | `tombstone/` |
+| As two of five nodes failed or returned at 70% of the peak, writes [waited over 4 s](results-of-0.9.0.md). Seen in one run, on busy cores. | `chaos/` |
+| On [120 machines](fleet-of-0.8.0.md), purges with a quorum got `CUTOFF_TIMEOUT`: seven with a zone cut off, and two without a fault. Seen. | `coordinator/cutoff.go` |
+| On those machines, a zone's loss delayed writes by up to 5.6 s, and one write took 6.2 s without a fault. Seen. | `routing/` |
 
 ## Remainders without a test
 
@@ -57,12 +85,14 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | With fewer than three founders, one wrong clock [delays erasure](bugs/erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | A panic [loses the queued log records](bugs/panic-loses-log-records.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](results-of-0.2.0.md#chaos-scenarios), and have not been measured since the fixes. | `chaos/` |
+| A successor [shows purges as `undone`](bugs/recovery-undoes-erased-purges.md) that a shard has evicted from its list. No row returns. | `purge/` |
+| In the engine alone, a scan of overlapping purges is [up to 30 times slower](visibility-index.md) than a plain one of a few microseconds. | `tombstone/` |
 
 ## Not covered
 
 | Gap | Where |
 |---|---|
-| The [fixes for feeds and change files after outages](backup-outages.md) have not run on 120 machines. | `backup/`, `feed/` |
+| The [fixes for feeds and change files after outages](backup-outages.md) have not run on 120 machines, where change files paused for 70 s and a feed for 25 s. | `backup/`, `feed/` |
 | A recovery on full disks, with set-aside log segments, or in a cluster whose shards have different numbers of voters | `store/offline/` |
 | Manifests that return to a shard with a large log; its test needed the recovery of a single shard. | `store/` |
 | The time in which the real Go client drains its backlog after an outage, except in the full-size scenario. The simulated client has no send window. | `chaos/outage.go` |
@@ -73,3 +103,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Torn sectors on real devices, and a real snapshot of a virtual machine | `raftlog/` |
 | The systemd unit and the Kubernetes manifest, under systemd and Kubernetes | `/packaging/` |
 | The arguments that a bug is [unfixable](bugs/README.md) have had one further reader, a model, and no formal check. | `/journal/` |
+| An undo of given-up runs by name with `import` or `purge undo`, and the fence of undo marks after the receipts' shard has split | `cli/`, `purge/` |
+| Continued restores with holds, undone policies, expiry, or a recovery during the restore | `backup/` |
+| A node without its repository during drains, moves, upgrades and hung S3 calls | `backup/` |
+| Repositories with the wrong states that 0.9.0 can leave, above all after `--keep` was lengthened | `backup/repository` |
+| Reruns of purges by key with large batches, or across a split or a finalization | `shard/` |

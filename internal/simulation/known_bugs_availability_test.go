@@ -208,3 +208,49 @@ func TestShardServesSoonAfterTheOnlyCurrentVotersResume(t *testing.T) {
 		scenario.putKey(2, 1) // The client's timeout is 3 s.
 	})
 }
+
+func TestShardElectsALeaderAfterAPowerLossWithOneCutLink(t *testing.T) {
+	t.Parallel()
+	tryPutAfterPowerLoss := func(cutsLink bool) error {
+		scenario := startScenario(t, 1, nil)
+		scenario.putKey(1, 1)
+		voters := scenario.listVoters()
+		scenario.transferLeader(identity.DirectoryShardID, voters[2])
+		scenario.dropShardMessages(firstShard) // The next put makes the leader's log the newest.
+		scenario.startCall(voters[0], &pb.Request{Write: scenario.makePut(2)})
+		scenario.runFor(20 * time.Millisecond)
+		scenario.powerOffAll()
+		scenario.world.SetFilter(nil)
+		if cutsLink {
+			scenario.cutLink(voters[0], voters[1])
+		}
+		scenario.runFor(30 * time.Second)
+		require.Len(t, scenario.listRunning(), 5)
+		return scenario.tryPutUnlessWaiting(1, firstShard, "waiting for a leader or for every voter")
+	}
+	require.NoError(t, tryPutAfterPowerLoss(false))
+	assert.NoError(knownbug.ExpectFailure(t, "cut-link-blocks-election-after-power-loss"), tryPutAfterPowerLoss(true))
+}
+
+func TestLoadIntoAHealthyShardEndsWhileAnotherHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	tryLoadOfOldJob := func(losesQuorum bool) error {
+		started := startScenario(t, 1, func(parameters *parameters) {
+			parameters.shardCount, parameters.historyDuration, parameters.erasureDeadline = 2, 2*time.Second, 20*time.Second
+		})
+		scenario := &loadScenario{started, makeKey(1), makeKeySpan(1, 2)}
+		scenario.putRow()
+		scenario.deleteRow()
+		chunk := scenario.makeChunkOfJob()
+		scenario.runFor(30 * time.Second)
+		if losesQuorum {
+			scenario.dropShardMessages(firstShard + 1)
+		}
+		scenario.runFor(5 * time.Second)
+		scenario.putKey(2, 1)
+		_, failure := scenario.tryLoad(chunk)
+		return scenario.requireNoOtherFailure(failure, "no response")
+	}
+	require.NoError(t, tryLoadOfOldJob(false))
+	assert.NoError(knownbug.ExpectFailure(t, "unrelated-shard-blocks-import"), tryLoadOfOldJob(true))
+}

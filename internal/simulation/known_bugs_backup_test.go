@@ -53,3 +53,31 @@ func TestLedgerGetsAPurgeWhileTheDirectoryIsUnavailable(t *testing.T) {
 	source.world.SetFilter(nil)
 	require.True(t, source.waitUntil(hasReceipt, time.Minute))
 }
+
+func TestRestoreFinishesWithACutLinkBetweenTwoLeaders(t *testing.T) {
+	source := startSource(t)
+	source.putRow()
+	source.createBackup()
+	target := &scenario{t: t, cluster: newCluster(Options{Seed: source.firstClusterID})}
+	target.useRepository(source.store.Files)
+	target.parameters = getScenarioParameters()
+	configureThreeVotersOnSevenMachines(&target.parameters)
+	target.startMachines()
+	target.requireProgress(target.findProblem)
+	target.world.AdvanceWallTime(max(source.world.GetWallTime().Sub(target.world.GetWallTime()), 0))
+	target.runFor(time.Second)
+	target.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+	target.assignVoters(firstShard+1, 1, 2, 6)
+	target.assignVoters(firstShard, 3, 4, 5)
+	target.cutLink(target.machines[0], target.machines[3])
+	target.runFor(5 * time.Second)
+	require.Nil(t, target.tryRestore(new(pb.RestoreClusterRequest)))
+	target.runFor(time.Minute)
+	restore := target.waitForBackupStatus(func(*pb.BackupStatus) bool { return true }).Restore
+	if restore.State != pb.RestoreState_RESTORE_STATE_COMPLETE {
+		require.Contains(t, restore.Error, "call method 150")
+	}
+	assert.Equal(knownbug.ExpectFailure(t, "cut-link-blocks-restore"), pb.RestoreState_RESTORE_STATE_COMPLETE, restore.State, restore.Error)
+	target.world.Heal()
+	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
+}

@@ -9,10 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/purge/retention"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -144,4 +147,46 @@ func TestGatewayDoesNotForwardABatchAboveTheOperationLimit(t *testing.T) {
 	})
 	require.ErrorContains(t, scenario.serveOnGateway(scenario.machines[2], &pb.Request{Write: write}).Error, "write smaller batches")
 	assert.Less(knownbug.ExpectFailure(t, "resent-batch-memory"), largestMessageBytes, write.SizeVT()/2)
+}
+
+func TestOneUsersPoliciesDelayNoOtherUsersRetention(t *testing.T) {
+	t.Parallel()
+	removesNeighborsRow := func(policyCount int) bool {
+		scenario := startScenario(t, 1, func(parameters *parameters) {
+			parameters.budgets.TombstoneBytes, parameters.historyDuration, parameters.erasureDeadline = 64, time.Hour, 6*time.Hour
+		})
+		gateway := scenario.machines[0]
+		for _, name := range []string{"acme", "beta"} {
+			require.Nil(t, scenario.runOnGate(gateway, (&user{name: name}).grantRole))
+		}
+		require.Nil(t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
+		require.Nil(t, scenario.serveAndMeasure(gateway, scenario.makeLargePurge("acme", 1)))
+		putRowUnderPolicy := func(user string, key []byte) {
+			recorded := &retentionChange{span: keyspan.FromPrefix(key), keep: time.Second, startTime: scenario.getTime()}
+			scenario.history.retention.changes = append(scenario.history.retention.changes, recorded)
+			span := pb.NewSpan(recorded.span)
+			require.Nil(t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+				gateway.node.Purges.Seals.IssueSealFence([]*pb.Span{span}, func(fence *pb.Fence, _ *pb.Error) {
+					change := retention.Change{User: user, Keep: recorded.keep, Request: &pb.ChangeRetentionRequest{Span: span, Fence: fence}}
+					gateway.node.Purges.Retention.ChangePolicy(change, func(response *pb.ChangeRetentionResponse, failure *pb.Error) {
+						recorded.policyID, recorded.endTime = response.GetPolicy().GetId(), scenario.getTime()
+						done(failure)
+					})
+				})
+			}))
+			require.Nil(t, scenario.serveWrite(gateway, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: scenario.drawValue()}}}).Error)
+		}
+		for index := range policyCount {
+			putRowUnderPolicy("acme", fmt.Appendf(makeKey(2), "/%03d/", index))
+		}
+		scenario.runFor(30 * time.Second)
+		key := fmt.Appendf(makeKey(8), "/%03d/", 0)
+		putRowUnderPolicy("beta", key)
+		scenario.runFor(time.Minute)
+		rows, failure := scenario.scanRows(keyspan.FromPrefix(key), 0)
+		require.Nil(t, failure)
+		return len(rows) == 0
+	}
+	require.True(t, removesNeighborsRow(1))
+	assert.True(knownbug.ExpectFailure(t, "policies-share-tombstone-reserve"), removesNeighborsRow(50), "a row under a policy of 1 s remains after 60 s")
 }

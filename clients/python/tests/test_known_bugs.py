@@ -104,3 +104,22 @@ def test_feed_starts_at_the_call(client: Client) -> None:
     with closing(client.watch(Span.from_prefix(b"lazy/"))) as events:
         put = client.put(b"lazy/key", b"")
         assert next(events).timestamp < put.commit_timestamp
+
+
+@expect_failure("python-large-batch-cutoff-timeout", tidemark.CutoffTimeoutError)
+def test_cutoff_does_not_wait_for_the_size_check_of_its_batch(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The size check advances the clock, as a batch of 700,000 puts does with the default cutoff_timeout."""
+    cutoff_timeout, clock_offset = 20.0, 0.0
+    get_monotonic_time = time.monotonic
+
+    def check_size_slowly(_: object) -> None:
+        nonlocal clock_offset
+        clock_offset += 1.5 * cutoff_timeout
+
+    monkeypatch.setattr("time.monotonic", lambda: get_monotonic_time() + clock_offset)
+    monkeypatch.setattr("tidemark._client._check_batch_size", check_size_slowly)
+    batch = tidemark.Batch()
+    batch.delete_range(SPAN)
+    batch.put(b"a/1", b"")
+    with Client([node.address], timeout=120, cutoff_timeout=cutoff_timeout) as client:
+        assert client.write(batch).cutoff == TIMESTAMP
