@@ -15,6 +15,11 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A failure between stopping a policy and marking its purges as undone leaves the policy stopped. | `cli/importer/undo.go` |
 | A recovery can give up a kept purge, if a log has no checkpoint or has a retry of that finished purge. | `recovery/log_report.go` |
 | A merge's source is erased before a quorum of the target has a checkpoint, on a full disk or beside voters of 0.9.0. | `store/replaced_shards.go` |
+| Old versions of the directory's cluster record can still hold an erased bound. Five attempts did not show it. | `directory/` |
+| The merge of a purged bound skips the check of voter counts, even if new rows have arrived. | `directory/purged_bounds.go` |
+| With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
+| `FinishRecovery` does not compare the shards' policies if the recovery lost the cluster version. Such a loss was seen. | `directory/` |
+| A take-over does not count a cluster that is still restoring as a running writer. | `backup/` |
 
 ## Could crash, hang or break another promise
 
@@ -74,6 +79,15 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | As two of five nodes failed or returned at 70% of the peak, writes [waited over 4 s](results-of-0.9.0.md). Seen in one run, on busy cores. | `chaos/` |
 | On [120 machines](fleet-of-0.8.0.md), purges with a quorum got `CUTOFF_TIMEOUT`: seven with a zone cut off, and two without a fault. Seen. | `coordinator/cutoff.go` |
 | On those machines, a zone's loss delayed writes by up to 5.6 s, and one write took 6.2 s without a fault. Seen. | `routing/` |
+| A stuck move leaves a bound's mark set, which stalls the watermarks of two shards. | `directory/purged_bounds.go` |
+| A load job's splits bypass the memory limit of splits, and need no `hold` permission. | `replica/split_memory.go` |
+| After two failed appends in a row, expired files are deleted without a segment, so `backup verify` fails briefly. | `backup/` |
+| Before `upgrade finalize`, an expired stream can briefly return to the catalog. | `backup/repository` |
+| If the shards on both sides of a lost one disagree about a policy, `recover finish` stays refused, and nothing repairs that. | `purge/retention` |
+| A node that reached no voter of the directory or of a merge's target kept the source for all 10 s of a simulation. Seen, not traced. | `store/replaced_shards.go` |
+| A frozen source that a node keeps answers without the merged shard's route. | `store/replaced_shards.go` |
+| `GetRoutes` fails on a node without a cluster record or replicas, and the CLI probes with it. | `server/` |
+| `TestShardCountFollowsTheData` did not finish within minutes. Seen once, with one stack sample in the harness. | `simulation/` |
 
 ## Remainders without a test
 
@@ -87,6 +101,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](results-of-0.2.0.md#chaos-scenarios), and have not been measured since the fixes. | `chaos/` |
 | A successor [shows purges as `undone`](bugs/recovery-undoes-erased-purges.md) that a shard has evicted from its list. No row returns. | `purge/` |
 | In the engine alone, a scan of overlapping purges is [up to 30 times slower](visibility-index.md) than a plain one of a few microseconds. | `tombstone/` |
+| A raw `RestoreSpan` call [marks a purge whose rows are all sealed](bugs/live-undo-marks-sealed-purge.md), and a live undo marks that of a span without rows. | `backup/` |
+| Loads of earlier clients and raw gRPC callers [have no fence](bugs/delayed-load-after-seal.md). | `load/` |
 
 ## Not covered
 
@@ -108,3 +124,5 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A node without its repository during drains, moves, upgrades and hung S3 calls | `backup/` |
 | Repositories with the wrong states that 0.9.0 can leave, above all after `--keep` was lengthened | `backup/repository` |
 | Reruns of purges by key with large batches, or across a split or a finalization | `shard/` |
+| The random seeds do not search the disks for erased keys; only scripted tests do. How often retention moves bounds is not measured. | `simulation/` |
+| A base that needs a hold while a shard is unavailable; the fence of undo marks under TLS | `backup/`, `purge/` |
