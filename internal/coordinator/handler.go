@@ -115,7 +115,7 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 func (handler *shardHandler) proposeCommand(command *shardpb.Command) {
 	handler.coordinator.options.Store.Propose(handler.shardID, command, func(result shard.Result) {
 		handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{
-			Error: result.Error, Timestamp: uint64(result.Timestamp),
+			Error: result.Error, Timestamp: uint64(result.Timestamp), CommitLimit: uint64(result.CommitLimit),
 		})
 	})
 }

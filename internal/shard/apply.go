@@ -31,6 +31,8 @@ type Result struct {
 	IsPending bool
 	// Pending is the record of such a write. For a Decide, it holds the final decision, or none if the generation differs.
 	Pending *PendingWrite
+	// CommitLimit is that of the part of a Prepare.
+	CommitLimit hlc.Timestamp
 	// IsLoaded says, for each row of a Load, whether it was stored. The others need another filter.
 	IsLoaded []bool
 }

@@ -225,7 +225,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold), GcPolicy: state.GCPolicy,
-		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
+		ClusterVersion: state.ClusterVersion, Pending: state.Pending, Receipts: state.Receipts,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp),
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
@@ -233,6 +233,9 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
 		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
+	}
+	for _, prepared := range state.Prepared {
+		metadata.Prepared = append(metadata.Prepared, copyPrepared(prepared, prepared.Part))
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // applyChangeSeals applies a command that only older releases logged. It refuses a change that would reverse one logged after its fence.
@@ -186,10 +187,14 @@ func (state *State) putsSealedKey(request *pb.WriteRequest) bool {
 	})
 }
 
-// isSealedPut reports whether a key that put may write is sealed in this shard.
+// isSealedPut reports whether the key of put is sealed in this shard. A stamped key that has no commit timestamp yet counts with
+// the present one, and the commit limit of its part covers the later ones.
 func (state *State) isSealedPut(request *pb.WriteRequest, put *pb.Mutation) bool {
-	if put.HasStampedKey() {
+	switch {
+	case !put.HasStampedKey():
+		return state.Seals.ContainsKey(put.Key)
+	case request.Plan.GetIsExact() || !version.CommitLimits.IsEnabled(state.ClusterVersion):
 		return state.hasSealAfter([]keyspan.Span{shardpb.GetMutationSpan(request, put)}, 0)
 	}
-	return state.Seals.ContainsKey(put.Key)
+	return state.Seals.ContainsKey(put.GetKeySpan(max(request.Plan.GetMinTimestamp(), uint64(state.HighestTimestamp))).Start)
 }

@@ -54,6 +54,8 @@ const (
 	EarlyExposure Gate = 4
 	// DecidedWriteKeys makes a Decide drop the values from the home shard's pending record.
 	DecidedWriteKeys Gate = 4
+	// CommitLimits bounds the commit timestamp of a prepared stamped key, so that it stands only for the keys below that bound.
+	CommitLimits Gate = 4
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -86,6 +88,10 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Resolve.counters":        ExtendedWrites,
 	"tidemark.shard.v1.PendingWrite.counters":   ExtendedWrites,
 	"tidemark.shard.v1.WriteResult.operation":   ExtendedWrites,
+
+	"tidemark.shard.v1.Decide.commit_limit":         CommitLimits,
+	"tidemark.shard.v1.PreparedWrite.commit_limit":  CommitLimits,
+	"tidemark.shard.v1.PreparedWrite.stamped_spans": CommitLimits,
 
 	"tidemark.v1.SealChange.retention":            RetentionPolicies,
 	"tidemark.v1.PurgeOptions.policy_id":          RetentionPolicies,

@@ -910,8 +910,10 @@ type ShardResponse struct {
 	HasMorePolicies bool                          `protobuf:"varint,171,opt,name=has_more_policies,json=hasMorePolicies,proto3" json:"has_more_policies,omitempty"`
 	RetentionEffect *RetentionEffect              `protobuf:"bytes,172,opt,name=retention_effect,json=retentionEffect,proto3" json:"retention_effect,omitempty"`
 	Operands        []*tidemarkpb.Row             `protobuf:"bytes,173,rep,name=operands,proto3" json:"operands,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a Prepare: the commit_limit of the part.
+	CommitLimit   uint64 `protobuf:"fixed64,174,opt,name=commit_limit,json=commitLimit,proto3" json:"commit_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
@@ -1082,6 +1084,13 @@ func (x *ShardResponse) GetOperands() []*tidemarkpb.Row {
 		return x.Operands
 	}
 	return nil
+}
+
+func (x *ShardResponse) GetCommitLimit() uint64 {
+	if x != nil {
+		return x.CommitLimit
+	}
+	return 0
 }
 
 // ShardSurvey is what a backup's ledger needs to know about a shard.
@@ -1617,7 +1626,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x85\b\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xa9\b\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1640,7 +1649,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\bpolicies\x18\xaa\x01 \x03(\v2\x1c.tidemark.v1.RetentionPolicyR\bpolicies\x12+\n" +
 	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
-	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperandsJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
+	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperands\x12\"\n" +
+	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimitJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +

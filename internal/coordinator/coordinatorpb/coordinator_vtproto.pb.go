@@ -1117,6 +1117,14 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitLimit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitLimit))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.Operands) > 0 {
 		for iNdEx := len(m.Operands) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Operands[iNdEx]).(interface {
@@ -2525,6 +2533,9 @@ func (m *ShardResponse) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitLimit != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5577,6 +5588,16 @@ func (m *ShardResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 174:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitLimit", wireType)
+			}
+			m.CommitLimit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitLimit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9523,6 +9544,16 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 174:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitLimit", wireType)
+			}
+			m.CommitLimit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitLimit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sort"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -131,22 +132,39 @@ func (prepared *PreparedWrite) GetRequestID() tombstone.RequestID {
 	return ConvertRequestID(prepared.GetPart().GetId())
 }
 
-// SortPart replaces the part by a copy whose mutations are in key order, and returns prepared.
+// SortPart replaces the part by a copy whose mutations are in key order, derives StampedSpans, and returns prepared.
 func (prepared *PreparedWrite) SortPart() *PreparedWrite {
 	prepared.Part = ClipWrite(prepared.Part, keyspan.Span{})
 	slices.SortFunc(prepared.Part.GetMutations(), func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
+	prepared.StampedSpans = prepared.listStampedSpans()
 	return prepared
 }
 
-// Overlaps reports whether the part, which SortPart has sorted, writes any key of span.
+func (prepared *PreparedWrite) listStampedSpans() []*pb.Span {
+	var spans []keyspan.Span
+	for _, mutation := range prepared.Part.GetMutations() {
+		if !mutation.HasStampedKey() {
+			continue
+		}
+		span := GetMutationSpan(prepared.Part, mutation)
+		if prepared.CommitLimit != 0 {
+			span.End = pb.SubstituteTimestamp(span.End, mutation.Computation.KeyTimestampOffset, prepared.CommitLimit)
+		}
+		spans = append(spans, span)
+	}
+	return pb.NewSpans(keyspan.Merge(spans))
+}
+
+// Overlaps reports whether the part, which SortPart has sorted, may write a key of span.
 func (prepared *PreparedWrite) Overlaps(span keyspan.Span) bool {
 	mutations := prepared.GetPart().GetMutations()
 	index, _ := slices.BinarySearchFunc(mutations, span.Start, func(next *pb.Mutation, key []byte) int { return bytes.Compare(next.Key, key) })
 	if index < len(mutations) && span.EndsAfter(mutations[index].Key) {
 		return true
 	}
-	if part := prepared.GetPart(); part.GetPlan() != nil && // A stamped key is the highest of its span.
-		slices.ContainsFunc(mutations[index:], func(next *pb.Mutation) bool { return MayWriteIn(part, next, span) }) {
+	stamped := prepared.GetStampedSpans()
+	index = sort.Search(len(stamped), func(index int) bool { return stamped[index].GetKeySpan().EndsAfter(span.Start) })
+	if index < len(stamped) && stamped[index].GetKeySpan().Overlaps(span) {
 		return true
 	}
 	for _, deleted := range prepared.GetPart().GetRangeDeletes() {
