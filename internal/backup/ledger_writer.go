@@ -133,6 +133,9 @@ func (writer *ledgerWriter) runRound() error {
 
 // publishStatus copies the ledger's state and the round's error to the attachment, unless that is newer. The next round repeats a failure.
 func (writer *ledgerWriter) publishStatus(roundError error) {
+	if !writer.Directory.IsLeader() { // A slow call has outlasted the leadership, and the next leader has a newer status.
+		return
+	}
 	message := convertError(roundError).GetMessage()
 	if message != "" && writer.target.Status.Error == "" {
 		writer.Logger.Warn("the backup makes no progress", "error", message)
