@@ -568,3 +568,18 @@
 | [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | open |
 | [The undo of one purge returned rows that only another had removed](undo-returns-surviving-rows.md) | fixed |
 | [Unresolved writes with over 256 keys stop the backups of all keys between them](unresolved-batch-stalls-neighbors.md) | fixed |
+| [After a power loss, one cut link keeps a shard without a leader](cut-link-blocks-election-after-power-loss.md) | open |
+| [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | open |
+| [A former leader of the directory clears the error in the status of backups](deposed-leader-clears-backup-error.md) | fixed |
+| [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
+| [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | open |
+| [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | open |
+| [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | open |
+| [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
+| [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
+| [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | open |
+| [An S3 server that needs over 10 s for a segment stops all backups](slow-store-stops-ledger.md) | fixed |
+| [A large batch of timestamp keys stops its shard while batches of adds run beside it](stamped-batch-stalls-shard.md) | fixed |
+| [A batch with a timestamp key fails as sealed although its key is not, if it crosses shards](stamped-put-refused-as-sealed.md) | fixed |
+| [A shard without a quorum stops imports into healthy shards](unrelated-shard-blocks-import.md) | open |
+| [`verify` and the default restore refuse a repository just after a take-over](verify-refuses-new-take-over.md) | fixed |
