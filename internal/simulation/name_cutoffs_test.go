@@ -177,6 +177,24 @@ func TestRerunWithOtherValuesIsRefusedAfterLoadsAndARestore(t *testing.T) {
 	})
 }
 
+func TestRerunWithOtherValuesIsRefusedAfterAnUndo(t *testing.T) {
+	cluster := startSource(t)
+	batch := cluster.makeBatch("job", 1)
+	first, mistake := cluster.commitWrite(batch), cluster.commitWrite(cluster.makePurge("", 2))
+	row := &pb.Row{Key: makeKey(2), Value: batch.Mutations[0].Value, Timestamp: first.CommitTimestamp}
+	load := &pb.LoadRequest{AsOf: mistake.CommitTimestamp - 1, Rows: []*pb.Row{row}, UndonePurgeIds: cluster.markPurgeUndone(mistake)}
+	requireCall(cluster.scenario, func(gateway *node.Node, done func(*pb.LoadResponse, *pb.Error)) {
+		gateway.Coordinator.LoadRows(load, "", done)
+	})
+	cluster.visitAgingClusters(func(cluster *backupCluster) {
+		other := cluster.makeBatch("job", 1)
+		require.Equal(t, first.Id, cluster.commitWrite(cluster.makeBatch("job", 1)).Id)
+		other.Mutations[0].Value = []byte("other")
+		failure := cluster.serveWrite(cluster.listRunning()[0], other).Error
+		require.Contains(t, failure.GetMessage(), "a value differs")
+	})
+}
+
 func TestReceiptIsKeptForTheRetentionAfterARestoredDiskIsErased(t *testing.T) {
 	const retention = 30 * time.Second
 	runScenario(t, shortenHistory, func(scenario *scenario) {

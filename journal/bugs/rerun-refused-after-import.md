@@ -11,7 +11,7 @@ State: partly fixed
 **Fix:** Such a load must follow a deletion of the key. If a value differs, the rerun looks for the receipt of a later purge of that key, and then ignores the row.
 The refusal says that the batch has committed, and as which purge.
 
-An unnamed point delete leaves no receipt, so after one the rerun is still refused. It writes nothing. To tell that row from the batch's own, tables and backups would have to mark each
+An unnamed point delete leaves no receipt, so after one the rerun is still refused. So it is if the import has [undone the purge](undone-purge-hides-other-values.md). It writes nothing. To tell that row from the batch's own, tables and backups would have to mark each
 loaded row for as long as it exists.
 
 The first attempt ignored loaded versions. It failed the test: a compaction rewrites a loaded version as an ordinary one at its origin.

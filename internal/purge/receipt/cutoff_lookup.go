@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
+	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -37,17 +39,39 @@ type Cutoffs struct {
 // FindCutoffs answers query from the receipts that were published when it was called. It does not wait for others.
 // Its cost follows the number of keys and of the receipts that cover them, and it retains one page of rows at a time.
 func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	findCutoffs(service.serve, query, done)
+	findCutoffs(service.serve, query, nil, done)
 }
 
 // FindKeyCutoff is FindCutoffs for one key, and the purges that committed in (after, through].
+// It ignores those that are undone or given up, because the key may still have the row that they covered.
 func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
-	service.FindCutoffs(CutoffQuery{Keys: [][]byte{key}, CommittedAfter: after, CommittedThrough: through}, func(found Cutoffs, failure *pb.Error) {
+	var markKeys [][]byte
+	cutoffByID, history := map[string]hlc.Timestamp{}, service.options.Directory.GetRecoveries()
+	query := CutoffQuery{Keys: [][]byte{key}, CommittedAfter: after, CommittedThrough: through}
+	visitPart := func(part *shardpb.Receipt) {
+		if purge := part.ToPurge(); history.GetPurgeState(purge) == 0 {
+			single := cutoffLookup{CutoffQuery: query, cutoffs: []hlc.Timestamp{cutoffByID[purge.Id]}}
+			single.applyPart(part)
+			cutoffByID[purge.Id] = single.cutoffs[0]
+			for _, kind := range markKinds {
+				markKeys = append(markKeys, []byte(kind.prefix+purge.Id))
+			}
+		}
+	}
+	findCutoffs(service.serve, query, visitPart, func(_ Cutoffs, failure *pb.Error) {
 		if failure != nil {
 			done(0, failure)
-		} else {
-			done(found.ByKey[0], nil)
+			return
 		}
+		slices.SortFunc(markKeys, bytes.Compare)
+		service.getRows(slices.CompactFunc(markKeys, bytes.Equal), func(marks []*pb.Row, failure *pb.Error) {
+			for _, mark := range marks {
+				for _, kind := range markKinds {
+					delete(cutoffByID, strings.TrimPrefix(string(mark.Key), kind.prefix))
+				}
+			}
+			done(slices.Max(append(slices.Collect(maps.Values(cutoffByID)), 0)), failure)
+		})
 	})
 }
 
@@ -61,8 +85,10 @@ type cutoffLookup struct {
 	visitPart func(*shardpb.Receipt)
 }
 
-func findCutoffs(serveSystem func(*pb.Request, func(*pb.Response)), query CutoffQuery, done func(Cutoffs, *pb.Error)) {
-	lookup := &cutoffLookup{query, serveSystem, make([]hlc.Timestamp, len(query.Keys)), done, nil}
+func findCutoffs(serveSystem func(*pb.Request, func(*pb.Response)), query CutoffQuery, visitPart func(*shardpb.Receipt),
+	done func(Cutoffs, *pb.Error),
+) {
+	lookup := &cutoffLookup{query, serveSystem, make([]hlc.Timestamp, len(query.Keys)), done, visitPart}
 	if query.CommittedThrough <= query.CommittedAfter {
 		lookup.finishLookup()
 		return
@@ -202,14 +228,18 @@ func (lookup *cutoffLookup) applyParts(parts []*pb.Row, onApplied func()) {
 		if lookup.visitPart != nil {
 			lookup.visitPart(&part)
 		}
-		for _, span := range part.Spans {
-			lookup.raiseCutoffs(span.GetKeySpan(), hlc.Timestamp(part.Cutoff))
-		}
-		for _, key := range part.Keys {
-			lookup.raiseCutoffs(keyspan.FromKey(key), hlc.Timestamp(part.CommitTimestamp-1))
-		}
+		lookup.applyPart(&part)
 	}
 	onApplied()
+}
+
+func (lookup *cutoffLookup) applyPart(part *shardpb.Receipt) {
+	for _, span := range part.Spans {
+		lookup.raiseCutoffs(span.GetKeySpan(), hlc.Timestamp(part.Cutoff))
+	}
+	for _, key := range part.Keys {
+		lookup.raiseCutoffs(keyspan.FromKey(key), hlc.Timestamp(part.CommitTimestamp-1))
+	}
 }
 
 func (lookup *cutoffLookup) raiseCutoffs(span keyspan.Span, cutoff hlc.Timestamp) {

@@ -41,7 +41,7 @@ func (cluster *testCluster) findCutoffs(query CutoffQuery, maxKeyCount int) (res
 		cost.requestCount++
 		cost.rowCount += int(response.Scan.GetRowCount())
 		respond(response)
-	}, query, func(cutoffs Cutoffs, failure *pb.Error) {
+	}, query, nil, func(cutoffs Cutoffs, failure *pb.Error) {
 		require.Nil(cluster.t, failure)
 		result = cutoffs
 	})
