@@ -29,3 +29,9 @@ The last three also cannot tell a stored counter from any other value of 16 byte
 need a row each, under a timestamp key.
 
 **Test:** `TestPurgeRemovesTheAddsAtOrBelowItsCutoffFromACounter` in `internal/shard`, which is expected to fail.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds.** For an old cutoff it is an impossibility. The change files of a backup have the earlier totals, but they are optional and expire,
+and apply cannot depend on a repository. For a recent cutoff it is a conflict of guarantees: the add was acknowledged with its total, and a write above the cutoff must survive.
+A flag on each counter's version would remove the last objection, about other values of 16 bytes, but none in the table.

@@ -26,3 +26,8 @@ old disk, and the two that the fault model allows need all five, which is the de
 the timeout run `recover` every 500 ms instead.
 
 **Cost.** A cluster that relied on the timeout waits for the missing nodes, or for an operator.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds without a repository, and for the writes that have not reached it.** With one, the two runs differ. The successor already marks the ledger's lost purges `given_up`,
+but the change files also have the lost puts. Left to try: `recover` compares each selected log with the change files of its span, and refuses if they have a later change, so that the operator restores instead.

@@ -1,6 +1,6 @@
 # A latest scan has the later of two puts and lacks the earlier
 
-State: partly fixed
+State: open
 
 - **Found by** the project's own review. A model tester of the clients' record showed it without clock skew.
 - **Symptom.** A client put a key on one shard, waited, and put a key on another. A latest scan returned only the second, even when both
@@ -58,3 +58,9 @@ confirms its leadership again, and looks up to its latest timestamp. Looking onl
 | **Any version or tombstone of the keys above the report** | Chosen. |
 
 `TestStrictReadThatHasALaterPutHasTheEarlierOne` runs the failing schedule. A third of the simulation's scans are strict, and the checker compares them with the order of the writes.
+
+## Second reading
+
+Model-labelled, by reading only. **The proof holds, but it shows what a fix costs, and not that none exists.** The backups do not affect it. Property 2 is one of latency and availability, and the designs that
+give it up were rejected by argument, without a measurement. Left to try: make every read of several shards strict, and after a failed check have its leaders withhold the commits of the read's keys until
+all have passed its timestamp. Only contended reads would then delay writes. It needs a timeout that fails the read and releases them.

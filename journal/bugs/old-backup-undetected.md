@@ -17,3 +17,10 @@ and with r = 3 no E suffices. Only evidence outside the machines, or an operator
 **Tests.** `TestThreeBackupsFromBeforeARestartWaitForOperator`. `TestThreeRestoredAndRebootedMachinesLoseNoWrite` is expected to fail.
 
 **Cost.** Restoring most of a shard's nodes from backups without a reboot needs `recover`. So may the return of a directory that lost data on another machine.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds without a repository, and for the writes that have not reached it.** A repository is evidence outside the machines: its receipts and change files have what the restored disks lack.
+Nothing compares them with a shard. The [append token](cloned-cluster-writes-repository.md) reveals only an old directory, and ends its backups while the cluster serves on.
+Left to try: a shard that elects a leader after its quorum has rebooted first compares its log with the repository, and waits for an operator if it is behind.
+A power loss then also needs the repository, or an operator.

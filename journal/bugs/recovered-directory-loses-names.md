@@ -1,6 +1,6 @@
 # After a recovery of the directory, a rerun removed newer rows
 
-State: partly fixed
+State: open
 
 **Found by:** a model that read the code. A scripted simulation then showed it.
 
@@ -56,3 +56,11 @@ unapplied entries, and the plan stores the union. In the successor a listed purg
 **Cost:** If a shard's list is full at a recovery, its older purges are reported as `undone` even if they were erased. That errs on the safe side, and lets no load exempt them.
 
 **Tests:** `TestUndonePurgeIsNotErasedAfterARecoveryOfTheDirectory`, `TestUndonePurgeIsNotErasedAfterItsShardHasEvictedItsID` and, on real processes, `TestPurgeStaysUndoneAfterARecoveryLosesItsMark`.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds only without a repository, and only if every disk that knew the run is lost.** The two histories have the same repository because
+the ledger learns of a purge afterwards. Two fixes are left to try:
+
+- Append the name and its cutoff to the ledger before the purge commits. That also covers a restore. Each named purge then waits for an upload, and fails while the repository is down.
+- Keep the names on the purge's shards for the receipt retention, which covers the case of the expected failure.

@@ -1,6 +1,6 @@
 # Nodes that `recover` excludes keep serving while they are partitioned
 
-State: unfixable
+State: open
 
 **Found by** a model review, and reproduced in a store test. A shard split, and a move gave the child a quorum on three nodes. Those were partitioned from the other three,
 which returned to disks from before the split, and were recovered. The child kept acknowledging writes. They were reported and discarded when its nodes saw the recovered descriptor.
@@ -18,3 +18,13 @@ Without a move, each quorum of the given-up history includes a recovered node, w
 
 **Since a recovery [founds a successor](../recovery-successors.md).** The partitioned nodes are another cluster, and nothing of theirs reaches the successor. A client that has seen
 the successor never returns to them, and a node stops at its next start if its `--join` shows it the successor. Until then they still serve, and their writes are no longer reported.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds only if the partitioned nodes have no repository, or cannot reach it.** Otherwise the two runs differ. Under a schedule their change files keep arriving,
+and the successor's take-over is in the ledger. `recover` reads the repository, but does not watch it for a running writer as `backup restore --take-over` does. Two fixes are left to try:
+
+- `recover` refuses while the change files of a missing node advance.
+- Each node reads the ledger's writer in its round of uploads, and stops serving if that is a successor of its cluster. A restore's take-over must not have that effect.
+
+Neither saves a write between the take-over and the next round, or helps if the partition includes the repository.

@@ -20,3 +20,8 @@ Each shard is checked by its own leader, and only while that leader's term lasts
 machine was restored. `TestMachineRestoredWithItsMemoryLosesNoWrite` is expected to fail.
 
 **Cost.** The witness grows by 37 bytes. A revealed replica is rebuilt by a snapshot, although the missing entries would do.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds.** A change file may have the write, but is uploaded seconds after the acknowledgement. And no node can tell this election from any other, so every failover would have to wait for the repository.
+Only detection is left to try: report a shard whose change files or receipts have a commit that its leader lacks.

@@ -17,3 +17,7 @@ State: outside the fault model
 - **What remains.** Each of two different writes is applied once and acknowledged with its own result. Only the caller's mistake goes unreported.
 - **Tests.** `TestRetryWithAnotherHomePositionDoesNotRestoreARow`, and `TestRequestIDIsRefusedWithAnotherHomeShard`, an expected failure.
 - **Cost.** One lookup of a result for each `prepare`.
+
+## Second reading
+
+Model-labelled, by reading only. **The argument holds.** The ledger is no table of IDs: it has only the purges, and gets them after their acknowledgement. A synchronous one would be the global table.
