@@ -157,7 +157,7 @@ func (service *Service) GetStats() Stats {
 
 func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service, name string, destination *Pointer) {
 	service.Directory.WatchSetting(name, func(encoded []byte) {
-		defer func() { service.Access.SetSuspended(service.IsSuccessionPending()) }()
+		defer func() { service.Access.SetSuspended(service.IsSettingsMergePending()) }()
 		defer service.updateChangeWriter()
 		if name == attachmentSetting {
 			defer service.cancelDetachedCalls(service.attachment)

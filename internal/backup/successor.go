@@ -75,6 +75,9 @@ func (task *task) removeAttachment() {
 
 // succeedWriter takes over the ledger of a predecessor. It first stores the receipts and marks that plans may have lost.
 func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans recovery.History) error {
+	if err := task.mergeSettingsOnce(ledger); err != nil {
+		return err
+	}
 	keptThrough := hlc.Timestamp(task.attachment.GetStatus().GetRepository().GetLedgerTimestamp())
 	for _, plan := range plans {
 		keptThrough = min(keptThrough, hlc.Timestamp(plan.SystemResolvedThrough))
@@ -111,19 +114,41 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
 		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
 		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
-			func() error { return task.storeMissingReceipts(added) }, func() error { return task.mergeSettings(ledger) })
+			func() error { return task.storeMissingReceipts(added) })
+	})
+}
+
+// IsSettingsMergePending reports whether the cluster has yet to read the legal holds and roles in the ledger of a predecessor.
+func (service *Service) IsSettingsMergePending() bool {
+	return service.IsSuccessionPending() && service.attachment.MergedSettingsClusterId != uint64(service.ClusterID)
+}
+
+// mergeSettingsOnce records the merge in the directory, so that users need not wait for a repository that refuses the take-over's segment.
+func (task *task) mergeSettingsOnce(ledger *repository.Ledger) error {
+	err := task.awaitCall(task.Directory.SyncRecords)
+	if err != nil || !task.IsSettingsMergePending() {
+		return err
+	}
+	id := task.attachment.Id
+	if err := task.mergeSettings(ledger); err != nil {
+		return err
+	}
+	return updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
+		if attachment.Id == id {
+			attachment.MergedSettingsClusterId = uint64(task.ClusterID)
+		}
+		return nil
 	})
 }
 
 // mergeSettings repairs a directory that may be older than ledger. Either can have the later change, so a hold of either stays,
 // and a permission needs both.
-func (task *task) mergeSettings(ledger *repository.Ledger) error {
-	err := task.awaitCall(task.Directory.SyncRecords)
+func (task *task) mergeSettings(ledger *repository.Ledger) (err error) {
 	settings := ledger.State.Settings
 	// The directory stores each of these sequences after that segment's settings were read from it.
 	isCurrent := max(task.attachment.GetSequence(), task.attachment.GetAppendSequence()) >= ledger.State.Sequence
-	if err != nil || isCurrent || settings == nil || !task.IsSuccessionPending() {
-		return err
+	if isCurrent || settings == nil {
+		return nil
 	}
 	recorded := new(pb.RoleList)
 	for _, setting := range settings.Values {

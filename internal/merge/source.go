@@ -29,7 +29,7 @@ const (
 // checkSource fails unless the shard of leader could merge into the target that request describes.
 func (service *Service) checkSource(leader *replica.Replica, request *mergepb.LeaderRequest) *mergepb.Response {
 	failure := cmp.Or(service.checkShard(leader), comparePolicies(leader.GetState(), request.CheckSource),
-		compareRetention(leader.GetState(), request.RetentionPolicyIds), checkMetadataSize(leader))
+		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader))
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
 	}
@@ -51,6 +51,14 @@ func compareRetention(source *shard.State, targetIDs []string) *pb.Error {
 	}
 	return newRefusal("shard %d and the previous one have different retention policies at their bound, %v and %v; if this persists, set them again",
 		source.Descriptor.Id, sourceIDs, targetIDs)
+}
+
+// checkGCSuspension fails while the shards keep the versions of lost holds, because a merged shard gets the higher of two GC thresholds.
+func (service *Service) checkGCSuspension(leader *replica.Replica) *pb.Error {
+	if id := leader.GetShardID(); service.Store.Erasure.IsGCSuspended(id) {
+		return newRefusal("shard %d does not merge until 'tidemark recover finish', because it may have versions of a lost hold", id)
+	}
+	return nil
 }
 
 func checkMetadataSize(leader *replica.Replica) *pb.Error {

@@ -187,7 +187,7 @@ func (node *Node) startBackups(config Config) {
 		Liveness: node.Liveness, SystemRoutes: node.SystemRoutes, Random: config.Random, Logger: config.Logger,
 	})
 	node.Purges.SetBackups(node.Backups)
-	node.Store.Erasure.MayLackHolds = func() bool { return node.Directory.IsRecoveryUnfinished() || node.Backups.IsSuccessionPending() }
+	node.Store.Erasure.MayLackHolds = func() bool { return node.Directory.IsRecoveryUnfinished() || node.Backups.IsSettingsMergePending() }
 	node.Purges.Holds.CheckTimestamp = node.Store.Timestamps.CheckTimestamp
 }
 

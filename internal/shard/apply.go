@@ -243,6 +243,9 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 		return
 	}
 	threshold := min(state.RequestedGCThreshold, state.getGCLimit(timestamp))
+	if command.GetKeepsVersions() {
+		threshold = min(threshold, state.GetReadThreshold())
+	}
 	if unresolved := state.GetUnresolvedWatermark(); unresolved >= state.readThreshold {
 		state.GCThreshold = max(state.GetReadThreshold(), min(threshold, unresolved))
 	}

@@ -56,6 +56,8 @@ const (
 	DecidedWriteKeys Gate = 4
 	// CommitLimits bounds the commit timestamp of a prepared stamped key, so that it stands only for the keys below that bound.
 	CommitLimits Gate = 4
+	// SuspendedGC lets a successor end the history on time while it keeps the versions of the holds that it may lack.
+	SuspendedGC Gate = 4
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -102,6 +104,7 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,
+	"tidemark.shard.v1.AdvanceGC.keeps_versions":             SuspendedGC,
 	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
 
 	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,

@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix:** No data shard's GC threshold advances until `recover finish`, so a lost hold can be created again. If the directory lacks the ledger's last sequence, the successor adds the ledger's legal holds,
 and keeps only the permissions that both have. Until then it serves only `admin`. Copying the ledger's roles was rejected, because the directory may have the later revocation.
-A shard under a hold still requests the usual threshold, because `read-held` depends on that.
+The first version [ended `read-held`](unfinished-recovery-skips-read-held.md), [let shards merge](merge-erases-lost-hold.md), and [waited for a write to the repository](full-repository-locks-out-users.md).
 
 Without a repository, or within seconds of the change, no surviving disk has a lost revocation. That part stays open, and the runbook says to repeat it.
 

@@ -45,8 +45,10 @@ type Attachment struct {
 	AppendSequence      uint64 `protobuf:"varint,20,opt,name=append_sequence,json=appendSequence,proto3" json:"append_sequence,omitempty"`
 	AppendToken         uint64 `protobuf:"fixed64,21,opt,name=append_token,json=appendToken,proto3" json:"append_token,omitempty"`
 	PreviousAppendToken uint64 `protobuf:"fixed64,22,opt,name=previous_append_token,json=previousAppendToken,proto3" json:"previous_append_token,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The last successor that has merged the ledger's legal holds and roles into its directory.
+	MergedSettingsClusterId uint64 `protobuf:"fixed64,23,opt,name=merged_settings_cluster_id,json=mergedSettingsClusterId,proto3" json:"merged_settings_cluster_id,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Attachment) Reset() {
@@ -159,6 +161,13 @@ func (x *Attachment) GetAppendToken() uint64 {
 func (x *Attachment) GetPreviousAppendToken() uint64 {
 	if x != nil {
 		return x.PreviousAppendToken
+	}
+	return 0
+}
+
+func (x *Attachment) GetMergedSettingsClusterId() uint64 {
+	if x != nil {
+		return x.MergedSettingsClusterId
 	}
 	return 0
 }
@@ -757,7 +766,7 @@ var File_internal_backup_backuppb_work_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\n" +
-	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\x88\x04\n" +
+	"#internal/backup/backuppb/work.proto\x12\x12tidemark.backup.v1\x1a\x1capi/tidemarkpb/backups.proto\x1a\x17api/tidemarkpb/kv.proto\x1a%internal/backup/backuppb/backup.proto\x1a.internal/directory/directorypb/directory.proto\"\xc5\x04\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
@@ -771,7 +780,8 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x16change_start_timestamp\x18\t \x01(\x06R\x14changeStartTimestamp\x12'\n" +
 	"\x0fappend_sequence\x18\x14 \x01(\x04R\x0eappendSequence\x12!\n" +
 	"\fappend_token\x18\x15 \x01(\x06R\vappendToken\x122\n" +
-	"\x15previous_append_token\x18\x16 \x01(\x06R\x13previousAppendToken\"\xee\x01\n" +
+	"\x15previous_append_token\x18\x16 \x01(\x06R\x13previousAppendToken\x12;\n" +
+	"\x1amerged_settings_cluster_id\x18\x17 \x01(\x06R\x17mergedSettingsClusterId\"\xee\x01\n" +
 	"\vRestorePart\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +

@@ -192,6 +192,14 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 	if cluster.IsRecoveryUnfinished {
 		cluster.Warnings = append(cluster.Warnings, "no purge becomes erased, and a new purge name needs --cutoff, until 'tidemark recover finish'")
 	}
+	isMergePending, err := backend.ReadOnLoop(ctx, server.Loop, server.Node.Backups.IsSettingsMergePending)
+	if err != nil {
+		return nil, err
+	}
+	if isMergePending {
+		cluster.Warnings = append(cluster.Warnings,
+			"with TLS, only the user admin is served until the cluster has read its backup repository, or 'tidemark backup detach' ends the backups")
+	}
 	if cluster.NeedsRestoreFinish, err = backend.ReadOnLoop(ctx, server.Loop, server.Node.Backups.MayHaveLostNames); err != nil {
 		return nil, err
 	}

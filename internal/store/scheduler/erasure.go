@@ -100,14 +100,17 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	if isBoundDue {
 		threshold = max(threshold, scheduler.Erasure.early.DirectoryThreshold)
 	}
-	threshold = scheduler.Erasure.limitThreshold(local, threshold)
+	advance := scheduler.Erasure.newAdvance(local, threshold)
+	threshold, advance.PassesUnresolvedWrites = hlc.Timestamp(advance.Threshold), true
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.Span))
+	if advance.KeepsVersions {
+		heldThreshold = min(heldThreshold, state.GetReadThreshold())
+	}
 	// After the history was raised, threshold stays below the shard's for the added time.
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
 	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
 	if isStepDue || isBoundDue || scheduler.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
-		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
 		if state.HasOpenDeparture() {
 			leader.Propose(state.NewRecordExposure(false), func(shard.Result) {})

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // The time between the end of the history and the erasure deadline is divided into eight equal
@@ -43,17 +44,22 @@ func (schedule *ErasureSchedule) SetReportedErasedThrough(base hlc.Timestamp) {
 	schedule.reportedErasedThrough = base
 }
 
-// limitThreshold returns the GC threshold that a leader may request instead of threshold. That of a data shard stays while holds may be missing.
-func (schedule *ErasureSchedule) limitThreshold(local Shard, threshold hlc.Timestamp) hlc.Timestamp {
-	if local.ID.IsSystem() || schedule.MayLackHolds == nil || !schedule.MayLackHolds() {
-		return threshold
+// IsGCSuspended reports whether the shard must keep all of its versions, because the policy may lack a hold of them.
+func (schedule *ErasureSchedule) IsGCSuspended(id identity.ShardID) bool {
+	return !id.IsSystem() && schedule.MayLackHolds != nil && schedule.MayLackHolds()
+}
+
+// newAdvance returns the command with which a leader requests threshold. Reads below that need read-held, even if GC is suspended.
+func (schedule *ErasureSchedule) newAdvance(local Shard, threshold hlc.Timestamp) *shardpb.AdvanceGC {
+	state, isSuspended := local.Replica.GetState(), schedule.IsGCSuspended(local.ID)
+	if !isSuspended || version.SuspendedGC.IsEnabled(state.ClusterVersion) {
+		return &shardpb.AdvanceGC{Threshold: uint64(threshold), KeepsVersions: isSuspended}
 	}
 	// Under a hold the request has no effect, except that it tells the held versions from the history.
-	state := local.Replica.GetState()
-	if max(state.GCPolicy.GetHeldTimestamp(local.Span), schedule.policy.Load().GetHeldTimestamp(local.Span)) <= state.GetReadThreshold() {
-		return threshold
+	if max(state.GCPolicy.GetHeldTimestamp(local.Span), schedule.policy.Load().GetHeldTimestamp(local.Span)) > state.GetReadThreshold() {
+		threshold = min(threshold, max(state.GetReadThreshold(), 1)-1)
 	}
-	return min(threshold, max(state.GetReadThreshold(), 1)-1)
+	return &shardpb.AdvanceGC{Threshold: uint64(threshold)}
 }
 
 // GetHistory is safe for concurrent use.

@@ -70,7 +70,7 @@ func (scheduler *Scheduler) evictResults(local Shard, now time.Duration) {
 	isNodeAboveBudget := scheduler.sweep.totals.resultBytes > scheduler.getResultBudget()
 	if leader := local.Replica; isNodeAboveBudget && now >= local.nextEvictionTime && leader.ExceedsResultMemory() {
 		local.nextEvictionTime = now + evictionInterval
-		advance := &shardpb.AdvanceGC{Threshold: uint64(scheduler.Erasure.limitThreshold(local, leader.GetState().RequestedGCThreshold))}
+		advance := scheduler.Erasure.newAdvance(local, leader.GetState().RequestedGCThreshold)
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, func(shard.Result) {})
 	}
 }
