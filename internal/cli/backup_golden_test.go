@@ -25,13 +25,16 @@ func TestRepositoryOfAnEarlierReleaseIsRestored(t *testing.T) {
 // keeps no record. It puts "added", "removed/row" and "overwritten", and purges "removed/" under the name "second".
 func TestTakeOverOfAnEarlierReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	rows, purges := restoreGoldenRepository(t, "0.9.0")
-	require.Equal(t, []string{"added=second", "kept=base", "overwritten=second"}, rows)
-	require.Regexp(t, "(?s)second.*first", purges)
+	for release, rolledBackCommitTimestamp := range map[string]string{"0.9.0": "1799549078328473260", "0.10.0": "1799550634873795826"} {
+		t.Run(release, func(t *testing.T) {
+			rows, purges := restoreGoldenRepository(t, release)
+			require.Equal(t, []string{"added=second", "kept=base", "overwritten=second"}, rows)
+			require.Regexp(t, "(?s)second.*first", purges)
 
-	const rolledBackCommitTimestamp = "1799549078328473260"
-	rows, _ = restoreGoldenRepository(t, "0.9.0", "--at", rolledBackCommitTimestamp)
-	require.Equal(t, []string{"kept=base", "overwritten=first", "rolled-back=first"}, rows)
+			rows, _ = restoreGoldenRepository(t, release, "--at", rolledBackCommitTimestamp)
+			require.Equal(t, []string{"kept=base", "overwritten=first", "rolled-back=first"}, rows)
+		})
+	}
 }
 
 // restoreGoldenRepository verifies the repository of release, and restores it with flags. purges is the output of "purge list".
