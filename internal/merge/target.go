@@ -17,9 +17,9 @@ import (
 const (
 	// maxActiveCount bounds the merges that one node drives at a time.
 	maxActiveCount = 4
-	// From minOutpacedPassCount passes on, one that is no smaller than the previous one shows that the source's writes keep up
-	// with the copy. The merge is then given up.
-	minOutpacedPassCount = 4
+	// A merge is given up once maxStalledPassCount passes have followed the smallest one, because the source's writes keep up
+	// with the copy. One slow log round already makes the next pass larger.
+	maxStalledPassCount = 3
 	// No voter of the target lags by more than maxVoterLag chunks. At the freeze, each has logged all of them.
 	maxVoterLag = 16
 	// drainDuration is how long a shard refuses cross-shard writes after each poll for the unresolved ones.
@@ -39,8 +39,10 @@ type target struct {
 	// sourceID is set from the acceptance of an offer until the decision.
 	sourceID uint64
 	// cursor is the position after the last applied chunk.
-	cursor                                            *mergepb.Cursor
-	passCount, passChunkCount, previousPassChunkCount int
+	cursor                    *mergepb.Cursor
+	passCount, passChunkCount int
+	// smallestPass is the number of the finished pass with the fewest chunks. The first does not count: it copies the old rows.
+	smallestPass, smallestPassChunkCount int
 	// chunkIndexes has the log indexes of the last maxVoterLag steps.
 	chunkIndexes []uint64
 	// freezeTime is zero until the shards begin to drain.
@@ -195,10 +197,12 @@ func (target *target) beginMerge(source *pb.ShardDescriptor) {
 func (target *target) copyChunk() {
 	state, cursor := target.leader.GetState(), target.cursor
 	isCaughtUp := cursor.Through == 0 && target.passChunkCount == 1
-	isOutpaced := target.passCount >= minOutpacedPassCount && target.passChunkCount >= target.previousPassChunkCount
-	if cursor.Through == 0 && !isCaughtUp && isOutpaced {
-		target.abandonMerge(newConflict("pass %d has copied %d chunks and the previous one %d, so the source's writes keep up with the copy",
-			target.passCount, target.passChunkCount, target.previousPassChunkCount))
+	if cursor.Through == 0 && (target.passCount <= 2 || target.passChunkCount < target.smallestPassChunkCount) {
+		target.smallestPass, target.smallestPassChunkCount = target.passCount, target.passChunkCount
+	}
+	if cursor.Through == 0 && !isCaughtUp && target.passCount-target.smallestPass >= maxStalledPassCount {
+		target.abandonMerge(newConflict("pass %d has copied %d chunks and pass %d only %d, so the source's writes keep up with the copy",
+			target.passCount, target.passChunkCount, target.smallestPass, target.smallestPassChunkCount))
 		return
 	}
 	read := &mergepb.Read{Merge: state.Merge, Cursor: cursor, Freezes: isCaughtUp || cursor.IsLastPass}
@@ -240,7 +244,7 @@ func (target *target) copyChunk() {
 // The later ones copy only new writes, and would never catch up with a source that gets them at a higher rate.
 func (target *target) advanceCursor(next *mergepb.Cursor, byteCount int) {
 	if target.cursor.Through == 0 {
-		target.passCount, target.previousPassChunkCount, target.passChunkCount = target.passCount+1, target.passChunkCount, 0
+		target.passCount, target.passChunkCount = target.passCount+1, 0
 	}
 	target.passChunkCount++
 	target.cursor, target.waitTime = next, 0

@@ -10,7 +10,8 @@ before. The source froze after the fourth, and its requests waited for 2 to 23 s
 **Cause:** Every live pass obeyed the rate of snapshots, and the source froze after four passes, whatever remained.
 
 **Fix:** Only the first pass obeys that rate. The later ones copy what the source has accepted meanwhile, and continue for as long as they shrink.
-If the fourth or a later pass is no smaller than the previous one, the merge is given up, and the source never freezes.
+Once three passes have followed the smallest later one, the merge is given up, and the source never freezes. Comparing a pass with only the previous one
+gave up a copy that converged: after passes of 24, 18, 11 and 3 chunks, one slow round made the next 8.
 
 **Test:** `TestMergeCatchesUpWithASourceThatExceedsTheSnapshotRate` and `TestMergeFreezesNoSourceThatOutpacesItsCopy` in `internal/simulation`.
 
