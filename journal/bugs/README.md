@@ -54,12 +54,12 @@
 | [The largest cross-shard batch of small keys takes a node beyond its memory](known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | fixed |
-| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | partly fixed |
+| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | open |
 | [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
 | [A forked Python process cannot use a client](python-fork-unusable.md) | partly fixed |
-| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | partly fixed |
+| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | open |
 | [Replicas of two recoveries that did not know each other waited for the operator](recovery-conflict-unresolved.md) | fixed |
 | [The exhaustive check of rejoin omits some paths](rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](restored-machine-memory.md) | outside the fault model |
@@ -77,7 +77,7 @@
 | [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |
-| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | unfixable |
+| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | open |
 | [A request ID that is reused for another home shard applies again](reused-request-id.md) | outside the fault model |
 | [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](seal-removal-unseals-tenant.md) | fixed |
 | [A receipt stays erased while a restored disk that never reported holds the rows](unreported-restored-disk.md) | unfixable |
@@ -583,3 +583,7 @@
 | [A batch with a timestamp key fails as sealed although its key is not, if it crosses shards](stamped-put-refused-as-sealed.md) | fixed |
 | [A shard without a quorum stops imports into healthy shards](unrelated-shard-blocks-import.md) | open |
 | [`verify` and the default restore refuse a repository just after a take-over](verify-refuses-new-take-over.md) | fixed |
+| [A successor whose repository refuses writes serves only the user admin](full-repository-locks-out-users.md) | fixed |
+| [A merge before `recover finish` erases the rows of a lost hold](merge-erases-lost-hold.md) | fixed |
+| [A batch with other values got `Already run` after an undo](undone-purge-hides-other-values.md) | fixed |
+| [Until `recover finish`, purged rows are readable without `read-held`](unfinished-recovery-skips-read-held.md) | fixed |
