@@ -87,13 +87,13 @@ func New(options Options) *Service {
 	service.Seals = seal.NewService(seal.Options{
 		Loop: options.Loop, Coordinator: options.Coordinator, RequestIDs: requestIDs, Random: options.Random,
 	})
-	service.Retention = &retention.Service{
-		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
-		CheckGate: options.Directory.CheckGate,
-	}
 	service.Clocks = clockhistory.StartTracker(clockhistory.Options{
 		Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Directory: options.Directory,
 	})
+	service.Retention = &retention.Service{
+		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
+		Clocks: service.Clocks, CheckGate: options.Directory.CheckGate,
+	}
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
 		Clocks: service.Clocks, Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: service.mayHaveLostPolicies,

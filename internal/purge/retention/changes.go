@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/purge/limit"
 	"github.com/wilvane/tidemark/internal/purge/seal"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
@@ -19,6 +20,7 @@ import (
 // Service changes policies for the calls that its node receives. It belongs to the node's loop.
 type Service struct {
 	Clock       *hlc.Clock
+	Clocks      *clockhistory.Tracker
 	Coordinator *coordinator.Coordinator
 	Seals       *seal.Service
 	Limits      *limit.Checker
@@ -57,7 +59,13 @@ func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionR
 		return
 	}
 	admit := func(done func(*pb.Error)) {
-		service.admitChange(request, change, func(_ *pb.ChangeRetentionResponse, failure *pb.Error) { done(failure) })
+		service.admitChange(request, change, func(_ *pb.ChangeRetentionResponse, failure *pb.Error) {
+			if failure != nil || !change.Retention.IsShortening {
+				done(failure)
+				return
+			}
+			service.Clocks.EnsureStored(done)
+		})
 	}
 	service.Seals.CommitChange(call.User, request.Id, change, request.AllowLarge, admit, func(committed *pb.SealResponse, failure *pb.Error) {
 		response := new(pb.ChangeRetentionResponse)
