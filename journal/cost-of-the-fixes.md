@@ -58,3 +58,15 @@ The virtual CPUs waited 349 and 217 s for their host in the first pair, and at m
 
 With the later fixes and the package splits (`8103646`), `saturated` gave 26,990, 29,166 and 29,381 rows/s per core, against 21,473, 27,705 and 28,411.
 The differences are within the variation between runs. Mutual TLS, where historical reads and purges take another round trip, was not measured.
+
+## Cluster version 4
+
+`47c7732` against `14b97116`, which lacks the last fixes, in the same way. No run had an error or a violation.
+
+| Point | Measure | `47c7732` | `14b97116` |
+|---|---|---|---|
+| `saturated` | Rows/s per core | 18,798; 24,652; 26,859 | 23,377; 23,538; 25,343 |
+| | Write p99, ms | 34.8; 23.2; 17.8 | 26.9; 20.9; 19.2 |
+
+The virtual CPUs waited 130, 44 and 5 s for their host in the older commit's runs, and 98, 57 and 21 s in the newer one's. The medians of rows per core differ by 4.5%,
+which is less than the spread of either commit. The other points were not measured.

@@ -587,3 +587,5 @@
 | [A merge before `recover finish` erases the rows of a lost hold](merge-erases-lost-hold.md) | fixed |
 | [A batch with other values got `Already run` after an undo](undone-purge-hides-other-values.md) | fixed |
 | [Until `recover finish`, purged rows are readable without `read-held`](unfinished-recovery-skips-read-held.md) | fixed |
+| [A policy removes young rows if all nodes restart with stepped clocks before the clock history is first stored](first-policy-precedes-clock-history.md) | fixed |
+| [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | open |
