@@ -110,6 +110,60 @@ func TestRetentionKeepsItsLagAfterAllMachinesWereOff(t *testing.T) {
 	require.Len(t, scenario.history.retention.purges, 1)
 }
 
+func TestRetentionKeepsItsLagWhileOneMachineHasNotRebooted(t *testing.T) {
+	t.Parallel()
+	for survivorIndex := range 3 {
+		scenario := startScenario(t, 1, nil)
+		scenario.setRetention(1, 9, time.Minute)
+		scenario.runFor(15 * time.Second)
+		scenario.putKey(1, 1)
+		for index, machine := range scenario.machines {
+			if index == survivorIndex {
+				machine.kill(time.Minute)
+			} else {
+				machine.powerOff(time.Minute)
+			}
+		}
+		scenario.runFor(time.Minute + 2*maxRetentionLag)
+		require.Len(t, scenario.history.retention.purges, 1, "machine %d has not rebooted", survivorIndex)
+		require.Zero(t, scenario.countOverdueShards())
+	}
+}
+
+func TestShardIsOverdueWhileAStepDelaysItsRows(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]func(*scenario){
+		"all machines are off": func(scenario *scenario) {
+			scenario.rebootAllMachines(time.Minute)
+			scenario.runFor(time.Minute)
+		},
+		"brief step backwards": func(scenario *scenario) {
+			scenario.runFor(55 * time.Second)
+			scenario.stepAllClocks(-10 * time.Minute)
+			scenario.runFor(3 * time.Second)
+			scenario.stepAllClocks(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := startScenario(t, 1, nil)
+			scenario.setRetention(1, 9, time.Minute)
+			scenario.setRetention(2, 3, time.Second) // The step soon stops counting for the shortest policy of the lag class.
+			scenario.putKey(1, 1)
+			inject(scenario)
+			scenario.runFor(2 * maxRetentionLag)
+			for range 20 {
+				require.Empty(t, scenario.history.retention.purges)
+				require.Positive(t, scenario.countOverdueShards())
+				scenario.runFor(time.Second)
+			}
+			scenario.runFor(45 * time.Second)
+			require.Len(t, scenario.history.retention.purges, 1)
+			require.Zero(t, scenario.countOverdueShards())
+		})
+	}
+}
+
 func TestForwardStepOfAllClocksDeletesNoBackup(t *testing.T) {
 	source := startScheduledSource(t, time.Minute, 0, 0)
 	written := source.putRow()

@@ -8,7 +8,7 @@ State: unfixable
 although it was due.
 
 **Cause:** No monotonic clock has measured the outage, so it is no part of the [elapsed time](../clock-history.md). Earlier rows and files stay longer
-by its length and up to 10 s, and raise no alert. The same holds if all processes stop, and the machines that last led the directory reboot.
+by its length and up to 10 s, and only rows [raise an alert](late-retention-raises-no-alert.md). The same holds if all processes stop, and the 16 machines that last reported reboot.
 
 **Fix:** None covers both of these runs, in which a row is written under a policy that keeps it for K:
 

@@ -22,7 +22,7 @@ const (
 	exchangeInterval = time.Second
 	// storeInterval bounds the elapsed time that a reboot of all machines loses, in addition to the outage.
 	storeInterval = 10 * time.Second
-	maxBootCount  = 5
+	maxBootCount  = 16
 )
 
 var exchangeMethod = rpc.NewMethod[purgepb.ClockHistory, purgepb.ClockHistory](177)
@@ -44,6 +44,8 @@ type Tracker struct {
 	history history
 	// lastSample is the offset at the last tick, and acceptedOffset the last one that entered history. Zero means none.
 	lastSample, acceptedOffset time.Duration
+	// reportedBoots are those that other nodes have sent since the last write of the setting.
+	reportedBoots []*purgepb.BootOrigin
 	// nextExchangeTime is monotonic.
 	nextExchangeTime    time.Duration
 	isLoaded, isCalling bool
@@ -58,6 +60,7 @@ func StartTracker(options Options) *Tracker {
 			return
 		}
 		tracker.mergeHistory(request)
+		tracker.reportedBoots = addBoots(tracker.reportedBoots, request.Boots)
 		respond(encodeHistory(tracker.history, tracker.getElapsedTime()))
 	})
 	options.Loop.Post(tracker.runTick)
@@ -133,6 +136,27 @@ func (tracker *Tracker) findOwnBoot(stored *purgepb.ClockHistory) (index int) {
 	return slices.IndexFunc(stored.Boots, func(boot *purgepb.BootOrigin) bool { return bootID != 0 && boot.BootId == bootID })
 }
 
+// listOwnBoot returns the boot of the node's machine, or nil if that is unknown.
+func (tracker *Tracker) listOwnBoot() []*purgepb.BootOrigin {
+	boot := tracker.options.Loop.GetMachineBoot()
+	if boot.ID == 0 {
+		return nil
+	}
+	return []*purgepb.BootOrigin{{BootId: boot.ID, ElapsedTime: int64(tracker.origin - boot.StartUptime)}}
+}
+
+// addBoots returns the last maxBootCount distinct boots, each with its highest elapsed time. It may modify the slice known.
+func addBoots(known, added []*purgepb.BootOrigin) []*purgepb.BootOrigin {
+	for _, next := range added {
+		if index := slices.IndexFunc(known, func(other *purgepb.BootOrigin) bool { return other.BootId == next.BootId }); index >= 0 {
+			next = &purgepb.BootOrigin{BootId: next.BootId, ElapsedTime: max(next.ElapsedTime, known[index].ElapsedTime)}
+			known = slices.Delete(known, index, index+1)
+		}
+		known = append(known, next)
+	}
+	return known[max(0, len(known)-maxBootCount):]
+}
+
 func (tracker *Tracker) loadHistory() {
 	options := &tracker.options
 	tracker.isCalling = true
@@ -169,6 +193,7 @@ func (tracker *Tracker) exchangeHistory() {
 	}
 	tracker.isCalling, tracker.nextExchangeTime = true, options.Loop.GetMonotonicTime()+exchangeInterval
 	request := encodeHistory(tracker.history, tracker.getElapsedTime())
+	request.Boots = tracker.listOwnBoot()
 	exchangeMethod.Call(options.Endpoint, leader, request, exchangeInterval, func(response *purgepb.ClockHistory, err error) {
 		if tracker.isCalling = false; err == nil {
 			tracker.mergeHistory(response)
@@ -186,16 +211,13 @@ func (tracker *Tracker) storeHistory() {
 	if len(tracker.history) == 0 || !hasStepped && !lacksBoot && tracker.getElapsedTime() < time.Duration(stored.ElapsedTime)+storeInterval {
 		return
 	}
-	tracker.isCalling = true
+	boots := addBoots(tracker.reportedBoots, tracker.listOwnBoot())
+	tracker.isCalling, tracker.reportedBoots = true, nil
 	options.Directory.UpdateSetting(settingName, func(old []byte) ([]byte, *pb.Error) {
 		stored := decodeSetting(old)
 		tracker.mergeHistory(stored)
 		updated := encodeHistory(tracker.history, tracker.getElapsedTime())
-		if updated.Boots = stored.Boots; boot.ID != 0 {
-			updated.Boots = slices.DeleteFunc(updated.Boots, func(other *purgepb.BootOrigin) bool { return other.BootId == boot.ID })
-			updated.Boots = append(updated.Boots, &purgepb.BootOrigin{BootId: boot.ID, ElapsedTime: int64(tracker.origin - boot.StartUptime)})
-			updated.Boots = updated.Boots[max(0, len(updated.Boots)-maxBootCount):]
-		}
+		updated.Boots = addBoots(stored.Boots, boots)
 		return shardpb.MustMarshal(updated), nil
 	}, func(*pb.Error) { tracker.isCalling = false })
 }

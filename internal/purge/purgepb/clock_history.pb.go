@@ -29,7 +29,7 @@ type ClockHistory struct {
 	ElapsedTime int64 `protobuf:"varint,1,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
 	// Both fields ascend.
 	Offsets []*ClockOffset `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty"`
-	// Only in the setting. The last one is the newest.
+	// The last one is the newest. A request has only the sender's, and a response none.
 	Boots         []*BootOrigin `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

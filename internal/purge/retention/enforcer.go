@@ -163,14 +163,16 @@ func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Step
 	const phaseCount = 64
 	phase := hlc.Timestamp(period) / phaseCount * hlc.Timestamp(uint64(pass.shardID)*37%phaseCount)
 	elapsed, state := (safeTime+phase)%hlc.Timestamp(period), pass.leader.GetState()
-	version := searchVersion{state.Descriptor.GetMergeGeneration(), state.Retention.GetClassSummary(pass.class).LastChange}
+	summary := state.Retention.GetClassSummary(pass.class)
+	version := searchVersion{state.Descriptor.GetMergeGeneration(), summary.LastChange}
 	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version) || safeTime < pass.search.time {
 		next := search{class: pass.class, time: safeTime - elapsed, steps: steps}
 		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration {
 			next.changedAfter = pass.version.lastChange
 		}
 		pass.search, pass.version = next, version
-		pass.nextDeadline = now - time.Duration(elapsed) + 2*period
+		// The search leaves the rows that are due only by the present wall time, which may be the right one.
+		pass.nextDeadline = now - time.Duration(elapsed) + 2*period - steps.GetForwardStep(summary.LongestKeep)
 	}
 }
 

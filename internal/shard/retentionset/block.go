@@ -23,15 +23,15 @@ const (
 
 // ClassSummary describes the policies of one lag class that remove rows. It is zero if there are none.
 type ClassSummary struct {
-	ShortestKeep time.Duration
-	LastChange   hlc.Timestamp
+	ShortestKeep, LongestKeep time.Duration
+	LastChange                hlc.Timestamp
 }
 
 func (summary *ClassSummary) addSummary(added ClassSummary) {
 	if added.ShortestKeep == 0 {
 		return
 	}
-	summary.LastChange = max(summary.LastChange, added.LastChange)
+	summary.LongestKeep, summary.LastChange = max(summary.LongestKeep, added.LongestKeep), max(summary.LastChange, added.LastChange)
 	if IsShorter(added.ShortestKeep, summary.ShortestKeep) {
 		summary.ShortestKeep = added.ShortestKeep
 	}
@@ -107,7 +107,7 @@ func decodeBlock(segment *lsm.MetadataSegment) (*block, error) {
 		} else if !decoded.hull.ContainsSpan(policy.Span) {
 			decoded.hull.End = policy.End
 		}
-		decoded.classes[policy.GetClass()].addSummary(ClassSummary{policy.Keep, policy.Timestamp})
+		decoded.classes[policy.GetClass()].addSummary(ClassSummary{policy.Keep, policy.Keep, policy.Timestamp})
 		previous, offset = policy, offset+byteCount
 	}
 	return decoded, nil
