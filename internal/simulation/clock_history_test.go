@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 )
@@ -162,6 +163,27 @@ func TestShardIsOverdueWhileAStepDelaysItsRows(t *testing.T) {
 			require.Zero(t, scenario.countOverdueShards())
 		})
 	}
+}
+
+func TestWrongClocksOfOneShardDelayNoOtherShardsRows(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, configureThreeVotersOnSevenMachines)
+	scenario.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+	scenario.assignVoters(firstShard, 0, 1, 2)
+	scenario.assignVoters(firstShard+1, 3, 4, 5)
+	scenario.setRetention(1, 2, time.Minute)
+	scenario.putKey(1, 1)
+	scenario.runFor(55 * time.Second)
+	for _, offset := range []time.Duration{-10 * time.Minute, 0} {
+		scenario.machines[4].setClockOffset(offset)
+		scenario.machines[5].setClockOffset(offset)
+		scenario.runFor(3 * time.Second)
+	}
+	scenario.runFor(2 * maxRetentionLag)
+	assert.NotEmpty(knownbug.ExpectFailure(t, "local-clock-step-delays-all-retention"), scenario.history.retention.purges)
+	require.Positive(t, scenario.countOverdueShards())
+	scenario.runFor(time.Minute)
+	require.Len(t, scenario.history.retention.purges, 1)
 }
 
 func TestForwardStepOfAllClocksDeletesNoBackup(t *testing.T) {
