@@ -589,3 +589,6 @@
 | [Until `recover finish`, purged rows are readable without `read-held`](unfinished-recovery-skips-read-held.md) | fixed |
 | [A policy removes young rows if all nodes restart with stepped clocks before the clock history is first stored](first-policy-precedes-clock-history.md) | fixed |
 | [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | open |
+| [Rows outlived their policy without an alert after a step of the clocks or an outage](late-retention-raises-no-alert.md) | fixed |
+| [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
+| [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | open |
