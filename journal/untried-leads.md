@@ -20,6 +20,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
 | `FinishRecovery` does not compare the shards' policies if the recovery lost the cluster version. Such a loss was seen. | `directory/` |
 | A take-over does not count a cluster that is still restoring as a running writer. | `backup/` |
+| A job's end bound is no row's prefix, so point deletes never mark it. | `directory/purged_bounds.go` |
+| `getOldestStart` and `checkShorterKeep` subtract from the wall time, and not from the [elapsed time](clock-history.md). | `backup/` |
+| `import --undo POLICY` leaves the policy running if no receipt covers the file's rows. | `cli/importer/undo.go` |
 
 ## Could crash, hang or break another promise
 
@@ -87,6 +90,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A node that reached no voter of the directory or of a merge's target kept the source for all 10 s of a simulation. Seen, not traced. | `store/replaced_shards.go` |
 | A frozen source that a node keeps answers without the merged shard's route. | `store/replaced_shards.go` |
 | `GetRoutes` fails on a node without a cluster record or replicas, and the CLI probes with it. | `server/` |
+| Under a policy, a marked bound may merge before an offboarding leaves the history, and copy the purged rows. | `merge/boundary.go` |
+| A gRPC retry got `REQUEST_EXPIRED` because "other values are stored". Seen once, not traced. | `shard/` |
+| While `recover finish` stays refused, no garbage is collected, and the tombstones' memory grows. | `purge/hold` |
 | `TestShardCountFollowsTheData` did not finish within minutes. Seen once, with one stack sample in the harness. | `simulation/` |
 
 ## Remainders without a test
@@ -126,3 +132,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Reruns of purges by key with large batches, or across a split or a finalization | `shard/` |
 | The random seeds do not search the disks for erased keys; only scripted tests do. How often retention moves bounds is not measured. | `simulation/` |
 | A base that needs a hold while a shard is unavailable; the fence of undo marks under TLS | `backup/`, `purge/` |
+| A resumed virtual machine whose peers are down; wrong clocks with one replica, two nodes or a take-over | `purge/clockhistory` |
+| The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
+| The 200,000 seeds and the full-size chaos scenarios have not run on release 0.10.0. | `simulation/`, `chaos/` |
+| No separate model has tried to break the fixes of [the first policy](bugs/first-policy-precedes-clock-history.md), [the alert](bugs/late-retention-raises-no-alert.md) and [the leader's reboot](bugs/leader-reboot-delays-retention.md). | `purge/` |
