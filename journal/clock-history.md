@@ -18,7 +18,7 @@ covers nothing younger, whichever of the offsets was right. A step stops countin
 | Question | Choice | Rejected |
 |---|---|---|
 | Who observes | Every node, four times a second. It exchanges its copy with the directory's leader each second. | Only that leader: shards take writes while the directory has none. |
-| Merging copies | The higher elapsed time, and the union of the offsets. Both are safe in any order. | Counting in each leader, as receipts do: each change of leader loses time, and a policy's lag is 10 s. |
+| Merging copies | The higher elapsed time, and the union of the offsets. | Counting in each leader, as receipts do: each change of leader loses time, and a policy's lag is 10 s. |
 | Storage | The setting `clock_history`, after a step and every 10 s | Each shard's log: idle shards would need entries, and backups a second mechanism. |
 | All processes restart | The setting relates the elapsed time to the uptimes of the last 16 machines that reported. | Trusting the wall clock across the gap, which was the bug. [Only those of the directory's leaders](bugs/leader-reboot-delays-retention.md). |
 | All machines reboot | The outage [does not count](bugs/outage-delays-retention.md). | Pausing all policies until an operator confirms the time: every power loss would stop retention. |
@@ -31,4 +31,4 @@ The rejected options were reasoned about, not built.
 - The history starts when a cluster is created, restored or reaches cluster version 4, and trusts the clocks of that moment for older timestamps.
   Below version 4, each process knows only the steps that it has seen.
 - A step backwards delays removals by its size for one `keep`, even if it was brief.
-- Nothing expires early unless a monotonic clock runs fast while the wall clocks step.
+- Nothing expires early unless a monotonic clock runs fast while the wall clocks step, or [a node starts late after an outage](bugs/late-survivor-removes-young-rows.md).

@@ -1,0 +1,20 @@
+# A node that starts late after an outage makes a step of the clocks remove young rows
+
+State: open
+
+**Found by:** a model tester of the fixes for wrong clocks.
+
+**How it showed:** Four nodes stopped for 60 s, and the machines of the three voters rebooted. Those started, took a row under a policy of 60 s, and their
+clocks stepped forwards by an hour. The row stayed until the fourth node started, and was then removed at an age of under 20 s.
+
+**Cause:** The rebooted nodes continue the [elapsed time](../clock-history.md) without the outage. The fourth has measured it, and `Tracker.mergeHistory`
+raises their elapsed time by its length. Their observations since the reboot keep their offsets and end times, so the step seems older by the outage,
+and stops counting. Rows go early by at most the smaller of the outage and the step. By the code, backup files do too.
+[Storing the boots of 16 machines](leader-reboot-delays-retention.md) lets any of them cause this, instead of only a past leader of the directory.
+
+**Fix:** None was built. A rise of the elapsed time must lower the offsets observed since the reboot, and raise their end times, by the same amount.
+The history does not record which those are. Shifting all of them would delay every earlier row by the outage.
+
+**Test:** The expected failure `TestLateNodeWithAnOldBootRemovesNoYoungRow` in `internal/simulation`.
+
+**Cost:** None.
