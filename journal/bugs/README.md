@@ -592,4 +592,4 @@
 | [Rows outlived their policy without an alert after a step of the clocks or an outage](late-retention-raises-no-alert.md) | fixed |
 | [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
 | [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | open |
-| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | open |
+| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | partly fixed |

@@ -217,6 +217,11 @@ func (tracker *Tracker) storeHistory() {
 		stored := decodeSetting(old)
 		tracker.mergeHistory(stored)
 		updated := encodeHistory(tracker.history, tracker.getElapsedTime())
+		// A silent machine may have measured an outage that the elapsed time omits. Adding it later would make this step seem older.
+		// In the first write after a reboot, the step may be that outage.
+		if hasStepped && !lacksBoot {
+			stored.Boots = nil
+		}
 		updated.Boots = addBoots(stored.Boots, boots)
 		return shardpb.MustMarshal(updated), nil
 	}, func(*pb.Error) { tracker.isCalling = false })
