@@ -36,12 +36,6 @@ func (replica *Replica) chargeRule(user string, request *pb.WriteRequest, reserv
 		account = new(ruleAccount)
 		replica.ruleCharges[strings.Clone(user)] = account
 	}
-	if account.byteCount > reserveBytes {
-		account.refundRemovedRules(replica.state)
-	}
-	if account.byteCount > reserveBytes {
-		return false
-	}
 	change := request.GetSealChange()
 	rule := chargedRule{
 		sealName: strings.Clone(cmp.Or(change.GetName(), request.Purge.GetSealName())), isPolicy: change.GetRetention() != nil,
@@ -56,8 +50,23 @@ func (replica *Replica) chargeRule(user string, request *pb.WriteRequest, reserv
 	for _, span := range spans {
 		rule.spans = append(rule.spans, &pb.Span{Start: slices.Clone(span.GetStart()), End: slices.Clone(span.GetEnd())})
 	}
+	if index := slices.IndexFunc(account.rules, rule.isSameRule); change != nil && index >= 0 { // A repetition takes no further memory.
+		account.rules[index].maxIndex = rule.maxIndex
+		return true
+	}
+	if account.byteCount > reserveBytes {
+		account.refundRemovedRules(replica.state)
+	}
+	if account.byteCount > reserveBytes {
+		return false
+	}
 	account.rules, account.byteCount = append(account.rules, rule), account.byteCount+rule.byteCount
 	return true
+}
+
+func (rule *chargedRule) isSameRule(other chargedRule) bool {
+	return rule.sealName == other.sealName && rule.isPolicy == other.isPolicy &&
+		slices.EqualFunc(rule.spans, other.spans, func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) })
 }
 
 // refundRemovedRules removes the charges of the rules that were removed since, or whose writes have aborted.

@@ -59,6 +59,8 @@ func TestOneUsersPoliciesBlockNoOtherUser(t *testing.T) {
 		require.Nil(t, changeSeal("d", "job", false), "seal %d of a user who has removed all earlier ones", index)
 		require.Nil(t, changeSeal("d", "job", true))
 	}
-	require.Nil(t, changeSeal("d", "first", false))
+	for index := range 20 {
+		require.Nil(t, changeSeal("d", "first", false), "repetition %d of a user's only seal", index)
+	}
 	require.ErrorContains(t, cmp.Or(changeSeal("d", "second", false), changeSeal("d", "third", false)), "that --memory leaves them")
 }

@@ -11,6 +11,7 @@ times, and were then refused although they had none.
 
 **Fix:** The leader remembers each charged rule. Before a refusal, it refunds those that the applied state neither stores nor has prepared.
 A refund at the admission of a removal was rejected: a removal with a stale fence would free the reserve and keep the rule.
+The first version still charged each repetition of a stored seal, so a user with one seal was refused after about 900. A repetition now shares the first charge.
 
 **Test:** `TestOneUsersPoliciesBlockNoOtherUser` in `internal/simulation`.
 
