@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // loseExemption returns two shards that meet at key 5, with a policy of 30 s, and rows at the keys 1, 4 and 6.
@@ -70,17 +71,8 @@ func TestRecoveryIsNotFinishedWhileShardsDisagreeAboutAPolicy(t *testing.T) {
 	require.Equal(t, []bool{false, true, true}, []bool{scenario.hasRow(gateway, 1), scenario.hasRow(gateway, 4), scenario.hasRow(gateway, 6)})
 }
 
-// Only the middle shard has a table, and every node loses that.
-func TestRecoveryIsFinishedWithoutAShardThatHasNoCopy(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 1, true })
-	gateway := scenario.machines[0]
-	scenario.splitAt(3)
-	scenario.splitAt(6)
-	scenario.setRetention(1, 9, 30*time.Second)
-	scenario.setRetention(2, 5, time.Hour)
-	scenario.servePut(gateway, 4)
-	scenario.checkpointAllShards()
+// recoverWithoutMiddleShard removes all logs and the table of the shard of key 4, and recovers the cluster.
+func (scenario *scenario) recoverWithoutMiddleShard(gateway *machine) {
 	lostID := gateway.node.Routes.Find(makeKey(4)).Shard.GetShardID()
 	scenario.loseAllLogs()
 	for _, damaged := range scenario.machines {
@@ -93,10 +85,45 @@ func TestRecoveryIsFinishedWithoutAShardThatHasNoCopy(t *testing.T) {
 	scenario.runFor(3 * time.Second)
 	scenario.recoverAmong(scenario.machines)
 	scenario.runFor(10 * time.Second)
-	require.Nil(t, gateway.node.Store.FindReplica(lostID))
+	require.Nil(scenario.t, gateway.node.Store.FindReplica(lostID))
+}
+
+// Only the middle shard has a table, and every node loses that.
+func TestRecoveryIsFinishedWithoutAShardThatHasNoCopy(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 1, true })
+	gateway := scenario.machines[0]
+	scenario.splitAt(3)
+	scenario.splitAt(6)
+	scenario.setRetention(1, 9, 30*time.Second)
+	scenario.setRetention(2, 5, time.Hour)
+	scenario.servePut(gateway, 4)
+	scenario.checkpointAllShards()
+	scenario.recoverWithoutMiddleShard(gateway)
 	scenario.servePut(gateway, 7)
 
 	require.Nil(t, scenario.tryFinishRecovery(gateway))
 	scenario.runFor(time.Minute)
 	require.False(t, scenario.hasRow(gateway, 7))
+}
+
+// Only the first shard checkpoints the policy, which also covers the lost shard and the last one.
+func TestRecoveryIsFinishedAfterALostShardInterruptsAPolicyChange(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 1, true })
+	gateway := scenario.machines[0]
+	scenario.splitAt(3)
+	scenario.splitAt(6)
+	scenario.servePut(gateway, 4)
+	scenario.checkpointAllShards()
+	scenario.setRetention(1, 9, time.Hour)
+	scenario.runFor(time.Second)
+	firstID := gateway.node.Routes.Find(makeKey(1)).Shard.GetShardID()
+	for _, holder := range scenario.machines {
+		holder.process.Post(func() { holder.node.Store.FindReplica(firstID).RequestCheckpoint() })
+	}
+	scenario.runFor(time.Second)
+	scenario.recoverWithoutMiddleShard(gateway)
+	_ = scenario.tryRetentionChange(&retentionChange{span: makeKeySpan(1, 9).GetKeySpan(), keep: time.Hour})
+	assert.Nil(knownbug.ExpectFailure(t, "lost-shard-strands-policy-change"), scenario.tryFinishRecovery(gateway))
 }

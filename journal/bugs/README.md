@@ -446,6 +446,7 @@
 | [After a merge, a load may not wait for the receipt of a purge of the source's keys](load-skips-receipts-after-merge.md) | fixed |
 | [A loss of the logs after a merge also loses the source's old rows](lost-log-after-merge.md) | fixed |
 | [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | open |
+| [A policy change that covers a lost shard keeps a recovery unfinished for good](lost-shard-strands-policy-change.md) | open |
 | [A merge freezes a source that is written faster than it is copied](merge-freezes-busy-source.md) | fixed |
 | [A merge loses a loaded row if the source's leader changes during the copy](merge-loses-restored-row.md) | fixed |
 | [A merge moves the rows of a shard into one with fewer voters](merge-lowers-voter-count.md) | fixed |
