@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -47,23 +48,37 @@ func (cluster *cluster) requireSystemWrite(shard *pb.ShardDescriptor, done func(
 		cluster.reportFailure("system shard %d has three healthy voters, but served no write within %v\n%s",
 			shard.Id, servingTimeout, cluster.describeReplicas())
 	})
-	for _, gateway := range cluster.listRunning() {
-		process, coordinator := gateway.process, gateway.node.Coordinator
-		var sendWrite func()
-		sendWrite = func() {
-			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: keyspan.GetSuccessor(shard.Start), Delete: true}}}
-			coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
-				switch {
-				case isCommitted:
-				case response.Error != nil:
-					cluster.world.Schedule(100*time.Millisecond, func() { process.Post(sendWrite) })
-				default:
-					isCommitted = true
-					timer.Cancel()
-					done()
-				}
-			})
+	// A recovery can restart every node during the check, so each new process sends too.
+	isSending := map[*simenv.Process]bool{}
+	var startSenders func()
+	startSenders = func() {
+		if isCommitted {
+			return
 		}
-		process.Post(sendWrite)
+		cluster.world.Schedule(time.Second, startSenders)
+		for _, gateway := range cluster.listRunning() {
+			process, coordinator := gateway.process, gateway.node.Coordinator
+			if isSending[process] {
+				continue
+			}
+			isSending[process] = true
+			var sendWrite func()
+			sendWrite = func() {
+				write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: keyspan.GetSuccessor(shard.Start), Delete: true}}}
+				coordinator.ServeSystem(&pb.Request{Write: write}, func(response *pb.Response) {
+					switch {
+					case isCommitted:
+					case response.Error != nil:
+						cluster.world.Schedule(100*time.Millisecond, func() { process.Post(sendWrite) })
+					default:
+						isCommitted = true
+						timer.Cancel()
+						done()
+					}
+				})
+			}
+			process.Post(sendWrite)
+		}
 	}
+	startSenders()
 }
