@@ -86,7 +86,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A load job's splits bypass the memory limit of splits, and need no `hold` permission. | `replica/split_memory.go` |
 | After two failed appends in a row, expired files are deleted without a segment, so `backup verify` fails briefly. | `backup/` |
 | Before `upgrade finalize`, an expired stream can briefly return to the catalog. | `backup/repository` |
-| If the shards on both sides of a lost one disagree about a policy, `recover finish` stays refused, and nothing repairs that. | `purge/retention` |
+| `TidemarkRetentionOverdue` fired for 1 to 4 s after some outages of a majority, with right clocks. Seen. | `purge/retention` |
 | A node that reached no voter of the directory or of a merge's target kept the source for all 10 s of a simulation. Seen, not traced. | `store/replaced_shards.go` |
 | A frozen source that a node keeps answers without the merged shard's route. | `store/replaced_shards.go` |
 | `GetRoutes` fails on a node without a cluster record or replicas, and the CLI probes with it. | `server/` |
@@ -135,4 +135,4 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A resumed virtual machine whose peers are down; wrong clocks with one replica, two nodes or a take-over | `purge/clockhistory` |
 | The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
 | The 200,000 seeds and the full-size chaos scenarios have not run on release 0.10.0. | `simulation/`, `chaos/` |
-| No separate model has tried to break the fixes of [the first policy](bugs/first-policy-precedes-clock-history.md), [the alert](bugs/late-retention-raises-no-alert.md) and [the leader's reboot](bugs/leader-reboot-delays-retention.md). | `purge/` |
+| The fixes for a [late node](bugs/late-survivor-removes-young-rows.md) and for a [repeated seal](bugs/seal-reserve-never-refunded.md) were only read by a second model. | `purge/`, `replica/` |
