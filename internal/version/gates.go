@@ -58,6 +58,8 @@ const (
 	CommitLimits Gate = 4
 	// SuspendedGC lets a successor end the history on time while it keeps the versions of the holds that it may lack.
 	SuspendedGC Gate = 4
+	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
+	OrderedReads Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.

@@ -24,6 +24,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SuspensionStep_Kind int32
+
+const (
+	SuspensionStep_KIND_UNSPECIFIED SuspensionStep_Kind = 0
+	// Commit no later entry for timeout_nanoseconds. Return a suspension_id, and a timestamp at or above every write that can still become visible.
+	SuspensionStep_KIND_SUSPEND SuspensionStep_Kind = 1
+	// Stamp above read_timestamp.
+	SuspensionStep_KIND_FENCE SuspensionStep_Kind = 2
+	// End the suspension, and commit read_timestamp. Fail with ABORTED if it has expired, or the term or the descriptor has changed.
+	SuspensionStep_KIND_RESUME SuspensionStep_Kind = 3
+	// End the suspension of a failed attempt.
+	SuspensionStep_KIND_CANCEL SuspensionStep_Kind = 4
+)
+
+// Enum value maps for SuspensionStep_Kind.
+var (
+	SuspensionStep_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_SUSPEND",
+		2: "KIND_FENCE",
+		3: "KIND_RESUME",
+		4: "KIND_CANCEL",
+	}
+	SuspensionStep_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_SUSPEND":     1,
+		"KIND_FENCE":       2,
+		"KIND_RESUME":      3,
+		"KIND_CANCEL":      4,
+	}
+)
+
+func (x SuspensionStep_Kind) Enum() *SuspensionStep_Kind {
+	p := new(SuspensionStep_Kind)
+	*p = x
+	return p
+}
+
+func (x SuspensionStep_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SuspensionStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_enumTypes[0].Descriptor()
+}
+
+func (SuspensionStep_Kind) Type() protoreflect.EnumType {
+	return &file_internal_coordinator_coordinatorpb_coordinator_proto_enumTypes[0]
+}
+
+func (x SuspensionStep_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SuspensionStep_Kind.Descriptor instead.
+func (SuspensionStep_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // ShardRequest is one attempt on the receiver's replica that holds key. Exactly one of the
 // operations is set.
 type ShardRequest struct {
@@ -46,6 +105,8 @@ type ShardRequest struct {
 	ReachTimestamp uint64 `protobuf:"fixed64,60,opt,name=reach_timestamp,json=reachTimestamp,proto3" json:"reach_timestamp,omitempty"`
 	// Fail with ABORTED if a matching write has committed.
 	CheckUnchanged *ChangeQuery `protobuf:"bytes,61,opt,name=check_unchanged,json=checkUnchanged,proto3" json:"check_unchanged,omitempty"`
+	// Start, fence or end a suspension of the leader's commits.
+	SuspensionStep *SuspensionStep `protobuf:"bytes,62,opt,name=suspension_step,json=suspensionStep,proto3" json:"suspension_step,omitempty"`
 	// Return the replica's report, once the node's floor is durably at or above floor.
 	GetVoterReport bool   `protobuf:"varint,10,opt,name=get_voter_report,json=getVoterReport,proto3" json:"get_voter_report,omitempty"`
 	Floor          uint64 `protobuf:"fixed64,13,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -203,6 +264,13 @@ func (x *ShardRequest) GetReachTimestamp() uint64 {
 func (x *ShardRequest) GetCheckUnchanged() *ChangeQuery {
 	if x != nil {
 		return x.CheckUnchanged
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetSuspensionStep() *SuspensionStep {
+	if x != nil {
+		return x.SuspensionStep
 	}
 	return nil
 }
@@ -451,6 +519,75 @@ func (x *ChangeQuery) GetThrough() uint64 {
 	return 0
 }
 
+// SuspensionStep is one round of a latest read of several shards whose keys keep changing.
+type SuspensionStep struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Kind               SuspensionStep_Kind    `protobuf:"varint,1,opt,name=kind,proto3,enum=tidemark.coordinator.v1.SuspensionStep_Kind" json:"kind,omitempty"`
+	SuspensionId       uint64                 `protobuf:"fixed64,2,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	TimeoutNanoseconds int64                  `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	ReadTimestamp      uint64                 `protobuf:"fixed64,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SuspensionStep) Reset() {
+	*x = SuspensionStep{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionStep) ProtoMessage() {}
+
+func (x *SuspensionStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionStep.ProtoReflect.Descriptor instead.
+func (*SuspensionStep) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SuspensionStep) GetKind() SuspensionStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return SuspensionStep_KIND_UNSPECIFIED
+}
+
+func (x *SuspensionStep) GetSuspensionId() uint64 {
+	if x != nil {
+		return x.SuspensionId
+	}
+	return 0
+}
+
+func (x *SuspensionStep) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *SuspensionStep) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
 // OperandQuery reads the keys of a verified write's preconditions and adds.
 type OperandQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -465,7 +602,7 @@ type OperandQuery struct {
 
 func (x *OperandQuery) Reset() {
 	*x = OperandQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +614,7 @@ func (x *OperandQuery) String() string {
 func (*OperandQuery) ProtoMessage() {}
 
 func (x *OperandQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +627,7 @@ func (x *OperandQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperandQuery.ProtoReflect.Descriptor instead.
 func (*OperandQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OperandQuery) GetId() *tidemarkpb.RequestId {
@@ -526,7 +663,7 @@ type RetentionQuery struct {
 
 func (x *RetentionQuery) Reset() {
 	*x = RetentionQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +675,7 @@ func (x *RetentionQuery) String() string {
 func (*RetentionQuery) ProtoMessage() {}
 
 func (x *RetentionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +688,7 @@ func (x *RetentionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionQuery.ProtoReflect.Descriptor instead.
 func (*RetentionQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionQuery) GetSpan() *tidemarkpb.Span {
@@ -582,7 +719,7 @@ type RetentionEffect struct {
 
 func (x *RetentionEffect) Reset() {
 	*x = RetentionEffect{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +731,7 @@ func (x *RetentionEffect) String() string {
 func (*RetentionEffect) ProtoMessage() {}
 
 func (x *RetentionEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +744,7 @@ func (x *RetentionEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionEffect.ProtoReflect.Descriptor instead.
 func (*RetentionEffect) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetentionEffect) GetIsShortening() bool {
@@ -642,7 +779,7 @@ type PreparedPutQuery struct {
 
 func (x *PreparedPutQuery) Reset() {
 	*x = PreparedPutQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +791,7 @@ func (x *PreparedPutQuery) String() string {
 func (*PreparedPutQuery) ProtoMessage() {}
 
 func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +804,7 @@ func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedPutQuery.ProtoReflect.Descriptor instead.
 func (*PreparedPutQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PreparedPutQuery) GetSpans() []*tidemarkpb.Span {
@@ -699,7 +836,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +848,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +861,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
@@ -770,7 +907,7 @@ type SealPriority struct {
 
 func (x *SealPriority) Reset() {
 	*x = SealPriority{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +919,7 @@ func (x *SealPriority) String() string {
 func (*SealPriority) ProtoMessage() {}
 
 func (x *SealPriority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +932,7 @@ func (x *SealPriority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPriority.ProtoReflect.Descriptor instead.
 func (*SealPriority) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealPriority) GetOperationHash() uint32 {
@@ -838,7 +975,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +987,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1000,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -912,13 +1049,14 @@ type ShardResponse struct {
 	Operands        []*tidemarkpb.Row             `protobuf:"bytes,173,rep,name=operands,proto3" json:"operands,omitempty"`
 	// For a Prepare: the commit_limit of the part.
 	CommitLimit   uint64 `protobuf:"fixed64,174,opt,name=commit_limit,json=commitLimit,proto3" json:"commit_limit,omitempty"`
+	SuspensionId  uint64 `protobuf:"fixed64,62,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1068,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1081,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -1093,6 +1231,13 @@ func (x *ShardResponse) GetCommitLimit() uint64 {
 	return 0
 }
 
+func (x *ShardResponse) GetSuspensionId() uint64 {
+	if x != nil {
+		return x.SuspensionId
+	}
+	return 0
+}
+
 // ShardSurvey is what a backup's ledger needs to know about a shard.
 type ShardSurvey struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1111,7 +1256,7 @@ type ShardSurvey struct {
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1268,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[10]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1281,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardSurvey) GetHighestTimestamp() uint64 {
@@ -1191,7 +1336,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1348,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[11]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1361,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -1245,7 +1390,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1402,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[12]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1415,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -1297,7 +1442,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1454,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[13]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1467,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -1350,7 +1495,7 @@ type FloorRequest struct {
 
 func (x *FloorRequest) Reset() {
 	*x = FloorRequest{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1507,7 @@ func (x *FloorRequest) String() string {
 func (*FloorRequest) ProtoMessage() {}
 
 func (x *FloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[14]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1520,7 @@ func (x *FloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorRequest.ProtoReflect.Descriptor instead.
 func (*FloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorRequest) GetFloor() uint64 {
@@ -1428,7 +1573,7 @@ type FloorResponse struct {
 
 func (x *FloorResponse) Reset() {
 	*x = FloorResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1585,7 @@ func (x *FloorResponse) String() string {
 func (*FloorResponse) ProtoMessage() {}
 
 func (x *FloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[15]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1598,7 @@ func (x *FloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorResponse.ProtoReflect.Descriptor instead.
 func (*FloorResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FloorResponse) GetChecksums() []uint64 {
@@ -1496,7 +1641,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1653,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[16]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1666,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -1549,7 +1694,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x9c\x0f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xee\x0f\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1563,7 +1708,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12,\n" +
 	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12'\n" +
 	"\x0freach_timestamp\x18< \x01(\x06R\x0ereachTimestamp\x12M\n" +
-	"\x0fcheck_unchanged\x18= \x01(\v2$.tidemark.coordinator.v1.ChangeQueryR\x0echeckUnchanged\x12(\n" +
+	"\x0fcheck_unchanged\x18= \x01(\v2$.tidemark.coordinator.v1.ChangeQueryR\x0echeckUnchanged\x12P\n" +
+	"\x0fsuspension_step\x18> \x01(\v2'.tidemark.coordinator.v1.SuspensionStepR\x0esuspensionStep\x12(\n" +
 	"\x10get_voter_report\x18\n" +
 	" \x01(\bR\x0egetVoterReport\x12\x14\n" +
 	"\x05floor\x18\r \x01(\x06R\x05floor\x12!\n" +
@@ -1596,7 +1742,19 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vChangeQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x06R\athrough\"u\n" +
+	"\athrough\x18\x03 \x01(\x06R\athrough\"\xb1\x02\n" +
+	"\x0eSuspensionStep\x12@\n" +
+	"\x04kind\x18\x01 \x01(\x0e2,.tidemark.coordinator.v1.SuspensionStep.KindR\x04kind\x12#\n" +
+	"\rsuspension_id\x18\x02 \x01(\x06R\fsuspensionId\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12%\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x06R\rreadTimestamp\"`\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_SUSPEND\x10\x01\x12\x0e\n" +
+	"\n" +
+	"KIND_FENCE\x10\x02\x12\x0f\n" +
+	"\vKIND_RESUME\x10\x03\x12\x0f\n" +
+	"\vKIND_CANCEL\x10\x04\"u\n" +
 	"\fOperandQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12)\n" +
@@ -1626,7 +1784,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xa9\b\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xce\b\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1650,7 +1808,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x11has_more_policies\x18\xab\x01 \x01(\bR\x0fhasMorePolicies\x12T\n" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
 	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperands\x12\"\n" +
-	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimitJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
+	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimit\x12#\n" +
+	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
@@ -1697,96 +1856,101 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
-	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
-	(*ChangeQuery)(nil),                     // 1: tidemark.coordinator.v1.ChangeQuery
-	(*OperandQuery)(nil),                    // 2: tidemark.coordinator.v1.OperandQuery
-	(*RetentionQuery)(nil),                  // 3: tidemark.coordinator.v1.RetentionQuery
-	(*RetentionEffect)(nil),                 // 4: tidemark.coordinator.v1.RetentionEffect
-	(*PreparedPutQuery)(nil),                // 5: tidemark.coordinator.v1.PreparedPutQuery
-	(*ResultQuery)(nil),                     // 6: tidemark.coordinator.v1.ResultQuery
-	(*SealPriority)(nil),                    // 7: tidemark.coordinator.v1.SealPriority
-	(*Relay)(nil),                           // 8: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),                   // 9: tidemark.coordinator.v1.ShardResponse
-	(*ShardSurvey)(nil),                     // 10: tidemark.coordinator.v1.ShardSurvey
-	(*CommittedWrite)(nil),                  // 11: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 12: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 13: tidemark.coordinator.v1.VoterResponses
-	(*FloorRequest)(nil),                    // 14: tidemark.coordinator.v1.FloorRequest
-	(*FloorResponse)(nil),                   // 15: tidemark.coordinator.v1.FloorResponse
-	(*Probe)(nil),                           // 16: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 17: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 18: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 19: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 20: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 21: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.WriteRequest)(nil),         // 22: tidemark.v1.WriteRequest
-	(*tidemarkpb.LoadRequest)(nil),          // 23: tidemark.v1.LoadRequest
-	(*shardpb.RequestPolicy)(nil),           // 24: tidemark.shard.v1.RequestPolicy
-	(*shardpb.Restore)(nil),                 // 25: tidemark.shard.v1.Restore
-	(*tidemarkpb.SealChange)(nil),           // 26: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 27: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 28: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 29: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 30: tidemark.store.v1.VoterReport
-	(*tidemarkpb.NamedSeal)(nil),            // 31: tidemark.v1.NamedSeal
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 32: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 33: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 34: tidemark.v1.RetentionPolicy
-	(*tidemarkpb.Row)(nil),                  // 35: tidemark.v1.Row
+	(SuspensionStep_Kind)(0),                // 0: tidemark.coordinator.v1.SuspensionStep.Kind
+	(*ShardRequest)(nil),                    // 1: tidemark.coordinator.v1.ShardRequest
+	(*ChangeQuery)(nil),                     // 2: tidemark.coordinator.v1.ChangeQuery
+	(*SuspensionStep)(nil),                  // 3: tidemark.coordinator.v1.SuspensionStep
+	(*OperandQuery)(nil),                    // 4: tidemark.coordinator.v1.OperandQuery
+	(*RetentionQuery)(nil),                  // 5: tidemark.coordinator.v1.RetentionQuery
+	(*RetentionEffect)(nil),                 // 6: tidemark.coordinator.v1.RetentionEffect
+	(*PreparedPutQuery)(nil),                // 7: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),                     // 8: tidemark.coordinator.v1.ResultQuery
+	(*SealPriority)(nil),                    // 9: tidemark.coordinator.v1.SealPriority
+	(*Relay)(nil),                           // 10: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 11: tidemark.coordinator.v1.ShardResponse
+	(*ShardSurvey)(nil),                     // 12: tidemark.coordinator.v1.ShardSurvey
+	(*CommittedWrite)(nil),                  // 13: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 14: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 15: tidemark.coordinator.v1.VoterResponses
+	(*FloorRequest)(nil),                    // 16: tidemark.coordinator.v1.FloorRequest
+	(*FloorResponse)(nil),                   // 17: tidemark.coordinator.v1.FloorResponse
+	(*Probe)(nil),                           // 18: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 19: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 20: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 21: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 22: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 23: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.WriteRequest)(nil),         // 24: tidemark.v1.WriteRequest
+	(*tidemarkpb.LoadRequest)(nil),          // 25: tidemark.v1.LoadRequest
+	(*shardpb.RequestPolicy)(nil),           // 26: tidemark.shard.v1.RequestPolicy
+	(*shardpb.Restore)(nil),                 // 27: tidemark.shard.v1.Restore
+	(*tidemarkpb.SealChange)(nil),           // 28: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 29: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 30: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 31: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 32: tidemark.store.v1.VoterReport
+	(*tidemarkpb.NamedSeal)(nil),            // 33: tidemark.v1.NamedSeal
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 34: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.LoadResponse)(nil),         // 35: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 36: tidemark.v1.RetentionPolicy
+	(*tidemarkpb.Row)(nil),                  // 37: tidemark.v1.Row
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	17, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	18, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	1,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
-	19, // 3: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	6,  // 4: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
-	5,  // 5: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	20, // 6: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	21, // 7: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	7,  // 8: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	7,  // 9: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	22, // 10: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
-	11, // 11: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	23, // 12: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
-	24, // 13: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	25, // 14: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
-	3,  // 15: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
-	26, // 16: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
-	2,  // 17: tidemark.coordinator.v1.ShardRequest.read_operands:type_name -> tidemark.coordinator.v1.OperandQuery
-	8,  // 18: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	20, // 19: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
-	19, // 20: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
-	20, // 21: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
-	20, // 22: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
-	20, // 23: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	19, // 24: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	26, // 25: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	20, // 26: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	27, // 27: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	28, // 28: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	29, // 29: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	30, // 30: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	31, // 31: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	32, // 32: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	22, // 33: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	33, // 34: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	24, // 35: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	10, // 36: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	34, // 37: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	4,  // 38: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	35, // 39: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
-	19, // 40: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 41: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	9,  // 42: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	20, // 43: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	28, // 44: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	19, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	20, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	2,  // 2: tidemark.coordinator.v1.ShardRequest.check_unchanged:type_name -> tidemark.coordinator.v1.ChangeQuery
+	3,  // 3: tidemark.coordinator.v1.ShardRequest.suspension_step:type_name -> tidemark.coordinator.v1.SuspensionStep
+	21, // 4: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	8,  // 5: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	7,  // 6: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
+	22, // 7: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	23, // 8: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	9,  // 9: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	9,  // 10: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	24, // 11: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	13, // 12: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	25, // 13: tidemark.coordinator.v1.ShardRequest.load:type_name -> tidemark.v1.LoadRequest
+	26, // 14: tidemark.coordinator.v1.ShardRequest.log_request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	27, // 15: tidemark.coordinator.v1.ShardRequest.restore:type_name -> tidemark.shard.v1.Restore
+	5,  // 16: tidemark.coordinator.v1.ShardRequest.list_retention:type_name -> tidemark.coordinator.v1.RetentionQuery
+	28, // 17: tidemark.coordinator.v1.ShardRequest.check_retention:type_name -> tidemark.v1.SealChange
+	4,  // 18: tidemark.coordinator.v1.ShardRequest.read_operands:type_name -> tidemark.coordinator.v1.OperandQuery
+	10, // 19: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	22, // 20: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
+	0,  // 21: tidemark.coordinator.v1.SuspensionStep.kind:type_name -> tidemark.coordinator.v1.SuspensionStep.Kind
+	21, // 22: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
+	22, // 23: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	22, // 24: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	22, // 25: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	21, // 26: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	28, // 27: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	22, // 28: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	29, // 29: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	30, // 30: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	31, // 31: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	32, // 32: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	33, // 33: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	34, // 34: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	24, // 35: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	35, // 36: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	26, // 37: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	12, // 38: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	36, // 39: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	6,  // 40: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	37, // 41: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	21, // 42: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	1,  // 43: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	11, // 44: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	22, // 45: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	30, // 46: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -1799,13 +1963,14 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   17,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes,
 		DependencyIndexes: file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs,
+		EnumInfos:         file_internal_coordinator_coordinatorpb_coordinator_proto_enumTypes,
 		MessageInfos:      file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes,
 	}.Build()
 	File_internal_coordinator_coordinatorpb_coordinator_proto = out.File
