@@ -40,6 +40,10 @@ const (
 	RequestSamples Gate = 3
 	// BoundPrefixes makes every deletion of a key that begins with a shard's start key mark that bound.
 	BoundPrefixes Gate = 4
+	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it.
+	BoundWatermarks Gate = 5
+	// SystemBounds applies BoundPrefixes and RemovedBounds to the system shards.
+	SystemBounds Gate = 5
 	// NameCutoffs stores and verifies the cutoff of a named purge's point deletes, and stores that a restore may have lost names.
 	NameCutoffs Gate = 4
 	// PartialBatches records which purges had puts, and the periods whose puts a restore has lost.
@@ -80,6 +84,8 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
+
+	"tidemark.shard.v1.AdvanceGC.erased_through": BoundWatermarks,
 
 	"tidemark.v1.Mutation.computation":          ExtendedWrites,
 	"tidemark.v1.WriteRequest.preconditions":    ExtendedWrites,
