@@ -62,6 +62,8 @@ const (
 	CommitLimits Gate = 4
 	// SuspendedGC lets a successor end the history on time while it keeps the versions of the holds that it may lack.
 	SuspendedGC Gate = 4
+	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
+	SuccessorChanges Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
 	OrderedReads Gate = 5
 )

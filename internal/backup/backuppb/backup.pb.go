@@ -920,7 +920,9 @@ type TakeOver struct {
 	// The history of the earlier writers ends here. The new writer's timestamps are higher.
 	PreviousEndTimestamp uint64 `protobuf:"fixed64,3,opt,name=previous_end_timestamp,json=previousEndTimestamp,proto3" json:"previous_end_timestamp,omitempty"`
 	// What it has restored, or unset after a recovery.
-	Restored      *RestoredState `protobuf:"bytes,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored *RestoredState `protobuf:"bytes,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	// What it has inherited through recoveries. Unset after a restore, and before cluster version 5.
+	Recovered     *RecoveredState `protobuf:"bytes,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,68 @@ func (x *TakeOver) GetRestored() *RestoredState {
 	return nil
 }
 
+func (x *TakeOver) GetRecovered() *RecoveredState {
+	if x != nil {
+		return x.Recovered
+	}
+	return nil
+}
+
+// RecoveredState says where the history of a successor leaves that of the previous writer.
+type RecoveredState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last recovery's plan.
+	StartTimestamp uint64 `protobuf:"fixed64,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// In key order. Both clusters have the same writes of each span through its timestamp. Other keys have no such timestamp.
+	CommonSpans   []*tidemarkpb.StaleSpan `protobuf:"bytes,2,rep,name=common_spans,json=commonSpans,proto3" json:"common_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredState) Reset() {
+	*x = RecoveredState{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredState) ProtoMessage() {}
+
+func (x *RecoveredState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredState.ProtoReflect.Descriptor instead.
+func (*RecoveredState) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RecoveredState) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *RecoveredState) GetCommonSpans() []*tidemarkpb.StaleSpan {
+	if x != nil {
+		return x.CommonSpans
+	}
+	return nil
+}
+
 // RestoredState describes the rows with which a restored cluster begins to serve.
 type RestoredState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1001,7 +1065,7 @@ type RestoredState struct {
 
 func (x *RestoredState) Reset() {
 	*x = RestoredState{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1077,7 @@ func (x *RestoredState) String() string {
 func (*RestoredState) ProtoMessage() {}
 
 func (x *RestoredState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1090,7 @@ func (x *RestoredState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredState.ProtoReflect.Descriptor instead.
 func (*RestoredState) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoredState) GetTimestamp() uint64 {
@@ -1077,7 +1141,7 @@ type ChangeStream struct {
 
 func (x *ChangeStream) Reset() {
 	*x = ChangeStream{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1153,7 @@ func (x *ChangeStream) String() string {
 func (*ChangeStream) ProtoMessage() {}
 
 func (x *ChangeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[15]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1166,7 @@ func (x *ChangeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStream.ProtoReflect.Descriptor instead.
 func (*ChangeStream) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeStream) GetName() string {
@@ -1146,7 +1210,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1222,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[16]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1235,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Run) GetStream() string {
@@ -1249,7 +1313,7 @@ type StreamExpiry struct {
 
 func (x *StreamExpiry) Reset() {
 	*x = StreamExpiry{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1325,7 @@ func (x *StreamExpiry) String() string {
 func (*StreamExpiry) ProtoMessage() {}
 
 func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[17]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1338,7 @@ func (x *StreamExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExpiry.ProtoReflect.Descriptor instead.
 func (*StreamExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamExpiry) GetStream() string {
@@ -1308,7 +1372,7 @@ type FileIndex struct {
 
 func (x *FileIndex) Reset() {
 	*x = FileIndex{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1384,7 @@ func (x *FileIndex) String() string {
 func (*FileIndex) ProtoMessage() {}
 
 func (x *FileIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[18]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1397,7 @@ func (x *FileIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIndex.ProtoReflect.Descriptor instead.
 func (*FileIndex) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{18}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileIndex) GetPieces() []*Piece {
@@ -1360,7 +1424,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1436,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[19]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1449,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{19}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Piece) GetSpan() *tidemarkpb.Span {
@@ -1504,12 +1568,16 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x17.tidemark.backup.v1.RunR\x04runs\x12G\n" +
 	"\x0echange_streams\x18\x02 \x03(\v2 .tidemark.backup.v1.ChangeStreamR\rchangeStreams\x12;\n" +
 	"\n" +
-	"take_overs\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.TakeOverR\ttakeOvers\"\xe8\x01\n" +
+	"take_overs\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.TakeOverR\ttakeOvers\"\xaa\x02\n" +
 	"\bTakeOver\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12;\n" +
 	"\x1aprevious_writer_cluster_id\x18\x02 \x01(\x06R\x17previousWriterClusterId\x124\n" +
 	"\x16previous_end_timestamp\x18\x03 \x01(\x06R\x14previousEndTimestamp\x12=\n" +
-	"\brestored\x18\x04 \x01(\v2!.tidemark.backup.v1.RestoredStateR\brestored\"\xee\x01\n" +
+	"\brestored\x18\x04 \x01(\v2!.tidemark.backup.v1.RestoredStateR\brestored\x12@\n" +
+	"\trecovered\x18\x05 \x01(\v2\".tidemark.backup.v1.RecoveredStateR\trecovered\"t\n" +
+	"\x0eRecoveredState\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x06R\x0estartTimestamp\x129\n" +
+	"\fcommon_spans\x18\x02 \x03(\v2\x16.tidemark.v1.StaleSpanR\vcommonSpans\"\xee\x01\n" +
 	"\rRestoredState\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\vstale_spans\x18\x02 \x03(\v2\x16.tidemark.v1.StaleSpanR\n" +
@@ -1559,7 +1627,7 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Marker)(nil),                     // 0: tidemark.backup.v1.Marker
 	(*Head)(nil),                       // 1: tidemark.backup.v1.Head
@@ -1575,21 +1643,22 @@ var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Checkpoint)(nil),                 // 11: tidemark.backup.v1.Checkpoint
 	(*Catalog)(nil),                    // 12: tidemark.backup.v1.Catalog
 	(*TakeOver)(nil),                   // 13: tidemark.backup.v1.TakeOver
-	(*RestoredState)(nil),              // 14: tidemark.backup.v1.RestoredState
-	(*ChangeStream)(nil),               // 15: tidemark.backup.v1.ChangeStream
-	(*Run)(nil),                        // 16: tidemark.backup.v1.Run
-	(*StreamExpiry)(nil),               // 17: tidemark.backup.v1.StreamExpiry
-	(*FileIndex)(nil),                  // 18: tidemark.backup.v1.FileIndex
-	(*Piece)(nil),                      // 19: tidemark.backup.v1.Piece
-	(*tidemarkpb.BackupSchedule)(nil),  // 20: tidemark.v1.BackupSchedule
-	(*tidemarkpb.NamedSeal)(nil),       // 21: tidemark.v1.NamedSeal
-	(*tidemarkpb.RetentionPolicy)(nil), // 22: tidemark.v1.RetentionPolicy
-	(*shardpb.Receipt)(nil),            // 23: tidemark.shard.v1.Receipt
-	(tidemarkpb.PurgeState)(0),         // 24: tidemark.v1.PurgeState
-	(*tidemarkpb.Hold)(nil),            // 25: tidemark.v1.Hold
-	(*tidemarkpb.Row)(nil),             // 26: tidemark.v1.Row
-	(*tidemarkpb.StaleSpan)(nil),       // 27: tidemark.v1.StaleSpan
-	(*tidemarkpb.Span)(nil),            // 28: tidemark.v1.Span
+	(*RecoveredState)(nil),             // 14: tidemark.backup.v1.RecoveredState
+	(*RestoredState)(nil),              // 15: tidemark.backup.v1.RestoredState
+	(*ChangeStream)(nil),               // 16: tidemark.backup.v1.ChangeStream
+	(*Run)(nil),                        // 17: tidemark.backup.v1.Run
+	(*StreamExpiry)(nil),               // 18: tidemark.backup.v1.StreamExpiry
+	(*FileIndex)(nil),                  // 19: tidemark.backup.v1.FileIndex
+	(*Piece)(nil),                      // 20: tidemark.backup.v1.Piece
+	(*tidemarkpb.BackupSchedule)(nil),  // 21: tidemark.v1.BackupSchedule
+	(*tidemarkpb.NamedSeal)(nil),       // 22: tidemark.v1.NamedSeal
+	(*tidemarkpb.RetentionPolicy)(nil), // 23: tidemark.v1.RetentionPolicy
+	(*shardpb.Receipt)(nil),            // 24: tidemark.shard.v1.Receipt
+	(tidemarkpb.PurgeState)(0),         // 25: tidemark.v1.PurgeState
+	(*tidemarkpb.Hold)(nil),            // 26: tidemark.v1.Hold
+	(*tidemarkpb.Row)(nil),             // 27: tidemark.v1.Row
+	(*tidemarkpb.StaleSpan)(nil),       // 28: tidemark.v1.StaleSpan
+	(*tidemarkpb.Span)(nil),            // 29: tidemark.v1.Span
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
@@ -1599,16 +1668,16 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	4,  // 4: tidemark.backup.v1.Segment.added_rules:type_name -> tidemark.backup.v1.SpanRules
 	7,  // 5: tidemark.backup.v1.Segment.settings:type_name -> tidemark.backup.v1.ClusterSettings
 	6,  // 6: tidemark.backup.v1.Segment.marks:type_name -> tidemark.backup.v1.PurgeMark
-	16, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
-	17, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
+	17, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
+	18, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
 	12, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	20, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	21, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
-	22, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
-	23, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	24, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	25, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	26, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	21, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	22, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	23, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	24, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	25, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	26, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	27, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
 	8,  // 17: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
 	5,  // 18: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
 	3,  // 19: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
@@ -1618,20 +1687,22 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	7,  // 23: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
 	6,  // 24: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
 	12, // 25: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	16, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	15, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	17, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	16, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
 	13, // 28: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
-	14, // 29: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
-	27, // 30: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
-	25, // 31: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
-	28, // 32: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	19, // 33: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	28, // 34: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 29: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
+	14, // 30: tidemark.backup.v1.TakeOver.recovered:type_name -> tidemark.backup.v1.RecoveredState
+	28, // 31: tidemark.backup.v1.RecoveredState.common_spans:type_name -> tidemark.v1.StaleSpan
+	28, // 32: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
+	26, // 33: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
+	29, // 34: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	20, // 35: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	29, // 36: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -1645,7 +1716,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -180,7 +180,9 @@ type RestorePart struct {
 	Base      *Run                   `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	Changes   []*Run                 `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// One for each take-over between base and timestamp, oldest first.
-	Rollbacks     []*Rollback `protobuf:"bytes,20,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Rollbacks []*Rollback `protobuf:"bytes,20,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// One for each recovery between base and timestamp, oldest first.
+	WriterEnds    []*WriterEnd `protobuf:"bytes,21,rep,name=writer_ends,json=writerEnds,proto3" json:"writer_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,66 @@ func (x *RestorePart) GetRollbacks() []*Rollback {
 	return nil
 }
 
+func (x *RestorePart) GetWriterEnds() []*WriterEnd {
+	if x != nil {
+		return x.WriterEnds
+	}
+	return nil
+}
+
+// WriterEnd says that a writer's changes count only through timestamp. Those of its successor continue them.
+type WriterEnd struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WriterClusterId uint64                 `protobuf:"fixed64,1,opt,name=writer_cluster_id,json=writerClusterId,proto3" json:"writer_cluster_id,omitempty"`
+	Timestamp       uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WriterEnd) Reset() {
+	*x = WriterEnd{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterEnd) ProtoMessage() {}
+
+func (x *WriterEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterEnd.ProtoReflect.Descriptor instead.
+func (*WriterEnd) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WriterEnd) GetWriterClusterId() uint64 {
+	if x != nil {
+		return x.WriterClusterId
+	}
+	return 0
+}
+
+func (x *WriterEnd) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Rollback says that of the writes that committed in (start_timestamp, end_timestamp], a restore has applied only the purges.
 type Rollback struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +325,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +337,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +350,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rollback) GetStartTimestamp() uint64 {
@@ -322,7 +384,7 @@ type PlanPage struct {
 
 func (x *PlanPage) Reset() {
 	*x = PlanPage{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +396,7 @@ func (x *PlanPage) String() string {
 func (*PlanPage) ProtoMessage() {}
 
 func (x *PlanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +409,7 @@ func (x *PlanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPage.ProtoReflect.Descriptor instead.
 func (*PlanPage) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanPage) GetStaleSpans() []*tidemarkpb.StaleSpan {
@@ -391,7 +453,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +465,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +478,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreRecord) GetId() uint64 {
@@ -550,7 +612,7 @@ type WorkRequest struct {
 
 func (x *WorkRequest) Reset() {
 	*x = WorkRequest{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +624,7 @@ func (x *WorkRequest) String() string {
 func (*WorkRequest) ProtoMessage() {}
 
 func (x *WorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +637,7 @@ func (x *WorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
 func (*WorkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkRequest) GetUrl() string {
@@ -660,7 +722,7 @@ type WorkResponse struct {
 
 func (x *WorkResponse) Reset() {
 	*x = WorkResponse{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +734,7 @@ func (x *WorkResponse) String() string {
 func (*WorkResponse) ProtoMessage() {}
 
 func (x *WorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +747,7 @@ func (x *WorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
 func (*WorkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{6}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkResponse) GetError() *tidemarkpb.Error {
@@ -720,7 +782,7 @@ type ChangeProgress struct {
 
 func (x *ChangeProgress) Reset() {
 	*x = ChangeProgress{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +794,7 @@ func (x *ChangeProgress) String() string {
 func (*ChangeProgress) ProtoMessage() {}
 
 func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +807,7 @@ func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
 func (*ChangeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{7}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeProgress) GetAttachmentId() uint64 {
@@ -781,13 +843,18 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x0fappend_sequence\x18\x14 \x01(\x04R\x0eappendSequence\x12!\n" +
 	"\fappend_token\x18\x15 \x01(\x06R\vappendToken\x122\n" +
 	"\x15previous_append_token\x18\x16 \x01(\x06R\x13previousAppendToken\x12;\n" +
-	"\x1amerged_settings_cluster_id\x18\x17 \x01(\x06R\x17mergedSettingsClusterId\"\xee\x01\n" +
+	"\x1amerged_settings_cluster_id\x18\x17 \x01(\x06R\x17mergedSettingsClusterId\"\xae\x02\n" +
 	"\vRestorePart\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x04base\x18\x03 \x01(\v2\x17.tidemark.backup.v1.RunR\x04base\x121\n" +
 	"\achanges\x18\x04 \x03(\v2\x17.tidemark.backup.v1.RunR\achanges\x12:\n" +
-	"\trollbacks\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.RollbackR\trollbacks\"}\n" +
+	"\trollbacks\x18\x14 \x03(\v2\x1c.tidemark.backup.v1.RollbackR\trollbacks\x12>\n" +
+	"\vwriter_ends\x18\x15 \x03(\v2\x1d.tidemark.backup.v1.WriterEndR\n" +
+	"writerEnds\"U\n" +
+	"\tWriterEnd\x12*\n" +
+	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"}\n" +
 	"\bRollback\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x06R\x0estartTimestamp\x12#\n" +
 	"\rend_timestamp\x18\x02 \x01(\x06R\fendTimestamp\x12#\n" +
@@ -847,52 +914,54 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
 	(*RestorePart)(nil),                      // 1: tidemark.backup.v1.RestorePart
-	(*Rollback)(nil),                         // 2: tidemark.backup.v1.Rollback
-	(*PlanPage)(nil),                         // 3: tidemark.backup.v1.PlanPage
-	(*RestoreRecord)(nil),                    // 4: tidemark.backup.v1.RestoreRecord
-	(*WorkRequest)(nil),                      // 5: tidemark.backup.v1.WorkRequest
-	(*WorkResponse)(nil),                     // 6: tidemark.backup.v1.WorkResponse
-	(*ChangeProgress)(nil),                   // 7: tidemark.backup.v1.ChangeProgress
-	(*tidemarkpb.BackupStatus)(nil),          // 8: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),           // 9: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),                  // 10: tidemark.v1.Span
-	(*Run)(nil),                              // 11: tidemark.backup.v1.Run
-	(*tidemarkpb.StaleSpan)(nil),             // 12: tidemark.v1.StaleSpan
-	(*tidemarkpb.Restore)(nil),               // 13: tidemark.v1.Restore
-	(*tidemarkpb.RestoreClusterRequest)(nil), // 14: tidemark.v1.RestoreClusterRequest
-	(*LostPeriod)(nil),                       // 15: tidemark.backup.v1.LostPeriod
-	(*tidemarkpb.Error)(nil),                 // 16: tidemark.v1.Error
-	(*Piece)(nil),                            // 17: tidemark.backup.v1.Piece
+	(*WriterEnd)(nil),                        // 2: tidemark.backup.v1.WriterEnd
+	(*Rollback)(nil),                         // 3: tidemark.backup.v1.Rollback
+	(*PlanPage)(nil),                         // 4: tidemark.backup.v1.PlanPage
+	(*RestoreRecord)(nil),                    // 5: tidemark.backup.v1.RestoreRecord
+	(*WorkRequest)(nil),                      // 6: tidemark.backup.v1.WorkRequest
+	(*WorkResponse)(nil),                     // 7: tidemark.backup.v1.WorkResponse
+	(*ChangeProgress)(nil),                   // 8: tidemark.backup.v1.ChangeProgress
+	(*tidemarkpb.BackupStatus)(nil),          // 9: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 10: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 11: tidemark.v1.Span
+	(*Run)(nil),                              // 12: tidemark.backup.v1.Run
+	(*tidemarkpb.StaleSpan)(nil),             // 13: tidemark.v1.StaleSpan
+	(*tidemarkpb.Restore)(nil),               // 14: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 15: tidemark.v1.RestoreClusterRequest
+	(*LostPeriod)(nil),                       // 16: tidemark.backup.v1.LostPeriod
+	(*tidemarkpb.Error)(nil),                 // 17: tidemark.v1.Error
+	(*Piece)(nil),                            // 18: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	8,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	9,  // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
-	10, // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	11, // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	11, // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
-	2,  // 5: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
-	12, // 6: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
-	13, // 7: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
-	10, // 8: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
-	14, // 9: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	15, // 10: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	11, // 11: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	11, // 12: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
-	1,  // 13: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
-	1,  // 14: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
-	4,  // 15: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	16, // 16: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	11, // 17: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	17, // 18: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	10, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	11, // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	12, // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	12, // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	3,  // 5: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
+	2,  // 6: tidemark.backup.v1.RestorePart.writer_ends:type_name -> tidemark.backup.v1.WriterEnd
+	13, // 7: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
+	14, // 8: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	11, // 9: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	15, // 10: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	16, // 11: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	12, // 12: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	12, // 13: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	1,  // 14: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
+	1,  // 15: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
+	5,  // 16: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
+	17, // 17: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	12, // 18: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	18, // 19: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -907,7 +976,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

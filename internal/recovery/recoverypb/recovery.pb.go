@@ -599,7 +599,8 @@ type Contents struct {
 	UncommittedPurges []string `protobuf:"bytes,5,rep,name=uncommitted_purges,json=uncommittedPurges,proto3" json:"uncommitted_purges,omitempty"`
 	// As in the shard's Metadata, with those of the unapplied loads.
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
-	// Of a system shard: the committed entries have resolved its part of every write that committed at or below this timestamp.
+	// The committed entries have resolved the shard's part of every write that committed at or below this timestamp.
+	// Release 0.10.0 sets it only for a system shard.
 	ResolvedTimestamp uint64 `protobuf:"fixed64,20,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
 	// Of a system shard: as in its Metadata, with the cutoffs of the unapplied writes.
 	HighestCutoff uint64 `protobuf:"fixed64,21,opt,name=highest_cutoff,json=highestCutoff,proto3" json:"highest_cutoff,omitempty"`
@@ -923,8 +924,10 @@ type ShardPlan struct {
 	KeptPurges       []string `protobuf:"bytes,9,rep,name=kept_purges,json=keptPurges,proto3" json:"kept_purges,omitempty"`
 	// The plan's undone_purge_ids may lack undone purges of this shard that committed at or below this timestamp.
 	UndoneEvictionBound uint64 `protobuf:"fixed64,10,opt,name=undone_eviction_bound,json=undoneEvictionBound,proto3" json:"undone_eviction_bound,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Of a data shard: the predecessor and the successor have the same writes through this timestamp, or it is zero.
+	ResolvedThrough uint64 `protobuf:"fixed64,11,opt,name=resolved_through,json=resolvedThrough,proto3" json:"resolved_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardPlan) Reset() {
@@ -1023,6 +1026,13 @@ func (x *ShardPlan) GetKeptPurges() []string {
 func (x *ShardPlan) GetUndoneEvictionBound() uint64 {
 	if x != nil {
 		return x.UndoneEvictionBound
+	}
+	return 0
+}
+
+func (x *ShardPlan) GetResolvedThrough() uint64 {
+	if x != nil {
+		return x.ResolvedThrough
 	}
 	return 0
 }
@@ -1186,7 +1196,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
-	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\xef\x03\n" +
+	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\x9a\x04\n" +
 	"\tShardPlan\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12(\n" +
 	"\x10kept_replica_ids\x18\x02 \x03(\x04R\x0ekeptReplicaIds\x12A\n" +
@@ -1200,7 +1210,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vkept_purges\x18\t \x03(\tR\n" +
 	"keptPurges\x122\n" +
 	"\x15undone_eviction_bound\x18\n" +
-	" \x01(\x06R\x13undoneEvictionBound\"\xb7\x01\n" +
+	" \x01(\x06R\x13undoneEvictionBound\x12)\n" +
+	"\x10resolved_through\x18\v \x01(\x06R\x0fresolvedThrough\"\xb7\x01\n" +
 	"\tNodeState\x120\n" +
 	"\x05plans\x18\x01 \x03(\v2\x1a.tidemark.recovery.v1.PlanR\x05plans\x12&\n" +
 	"\x0fis_plan_pending\x18\x02 \x01(\bR\risPlanPending\x12!\n" +

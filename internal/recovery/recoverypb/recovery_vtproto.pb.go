@@ -921,6 +921,12 @@ func (m *ShardPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResolvedThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ResolvedThrough))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.UndoneEvictionBound != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UndoneEvictionBound))
@@ -1535,6 +1541,9 @@ func (m *ShardPlan) SizeVT() (n int) {
 		}
 	}
 	if m.UndoneEvictionBound != 0 {
+		n += 9
+	}
+	if m.ResolvedThrough != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3951,6 +3960,16 @@ func (m *ShardPlan) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UndoneEvictionBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedThrough", wireType)
+			}
+			m.ResolvedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResolvedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -6533,6 +6552,16 @@ func (m *ShardPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UndoneEvictionBound = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedThrough", wireType)
+			}
+			m.ResolvedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResolvedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
