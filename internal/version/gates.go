@@ -62,6 +62,8 @@ const (
 	CommitLimits Gate = 4
 	// SuspendedGC lets a successor end the history on time while it keeps the versions of the holds that it may lack.
 	SuspendedGC Gate = 4
+	// NamedRuns makes a shard keep the cutoffs of its last named purges after it has released their receipts.
+	NamedRuns Gate = 5
 	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
 	SuccessorChanges Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
@@ -111,6 +113,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
 	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
+
+	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
+	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,
 
 	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,

@@ -135,6 +135,8 @@ type ShardRequest struct {
 	CheckTombstoneMemory *tidemarkpb.WriteRequest `protobuf:"bytes,45,opt,name=check_tombstone_memory,json=checkTombstoneMemory,proto3" json:"check_tombstone_memory,omitempty"`
 	// Return the shard's latest tombstone whose request ID has this sequence, once the writes of key are resolved.
 	FindTombstoneSequence uint64 `protobuf:"fixed64,46,opt,name=find_tombstone_sequence,json=findTombstoneSequence,proto3" json:"find_tombstone_sequence,omitempty"`
+	// Return the shard's last named purge whose request ID has this sequence.
+	FindNamedRunSequence uint64 `protobuf:"fixed64,147,opt,name=find_named_run_sequence,json=findNamedRunSequence,proto3" json:"find_named_run_sequence,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// Filter and log rows that all lie in the shard. The first has key.
@@ -376,6 +378,13 @@ func (x *ShardRequest) GetCheckTombstoneMemory() *tidemarkpb.WriteRequest {
 func (x *ShardRequest) GetFindTombstoneSequence() uint64 {
 	if x != nil {
 		return x.FindTombstoneSequence
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetFindNamedRunSequence() uint64 {
+	if x != nil {
+		return x.FindNamedRunSequence
 	}
 	return 0
 }
@@ -1038,6 +1047,7 @@ type ShardResponse struct {
 	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
 	// For find_tombstone_sequence: the ID, the cutoff and one span.
 	Tombstone     *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	NamedRun      *shardpb.NamedRun        `protobuf:"bytes,147,opt,name=named_run,json=namedRun,proto3" json:"named_run,omitempty"`
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
@@ -1164,6 +1174,13 @@ func (x *ShardResponse) GetVersions() *tidemarkpb.ScanVersionsResponse {
 func (x *ShardResponse) GetTombstone() *tidemarkpb.WriteRequest {
 	if x != nil {
 		return x.Tombstone
+	}
+	return nil
+}
+
+func (x *ShardResponse) GetNamedRun() *shardpb.NamedRun {
+	if x != nil {
+		return x.NamedRun
 	}
 	return nil
 }
@@ -1703,7 +1720,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xee\x0f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa6\x10\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1736,7 +1753,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12W\n" +
 	"\x14check_purge_priority\x18, \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x12checkPurgePriority\x12O\n" +
 	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x126\n" +
-	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x12M\n" +
+	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x126\n" +
+	"\x17find_named_run_sequence\x18\x93\x01 \x01(\x06R\x14findNamedRunSequence\x12M\n" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12,\n" +
 	"\x04load\x18Z \x01(\v2\x18.tidemark.v1.LoadRequestR\x04load\x12N\n" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
@@ -1793,7 +1811,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xce\b\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x89\t\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1807,7 +1825,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12,\n" +
 	"\x05seals\x18R \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12=\n" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x127\n" +
-	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x12\x1f\n" +
+	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x129\n" +
+	"\tnamed_run\x18\x93\x01 \x01(\v2\x1b.tidemark.shard.v1.NamedRunR\bnamedRun\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12-\n" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
@@ -1904,9 +1923,10 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*storepb.VoterReport)(nil),             // 32: tidemark.store.v1.VoterReport
 	(*tidemarkpb.NamedSeal)(nil),            // 33: tidemark.v1.NamedSeal
 	(*tidemarkpb.ScanVersionsResponse)(nil), // 34: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 35: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 36: tidemark.v1.RetentionPolicy
-	(*tidemarkpb.Row)(nil),                  // 37: tidemark.v1.Row
+	(*shardpb.NamedRun)(nil),                // 35: tidemark.shard.v1.NamedRun
+	(*tidemarkpb.LoadResponse)(nil),         // 36: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 37: tidemark.v1.RetentionPolicy
+	(*tidemarkpb.Row)(nil),                  // 38: tidemark.v1.Row
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	19, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -1945,22 +1965,23 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	33, // 33: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
 	34, // 34: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
 	24, // 35: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	35, // 36: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	26, // 37: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	12, // 38: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	36, // 39: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	6,  // 40: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	37, // 41: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
-	21, // 42: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	1,  // 43: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	11, // 44: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	22, // 45: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	30, // 46: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 36: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
+	36, // 37: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	26, // 38: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	12, // 39: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	37, // 40: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	6,  // 41: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	38, // 42: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	21, // 43: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	1,  // 44: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	11, // 45: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	22, // 46: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	30, // 47: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }

@@ -102,6 +102,14 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.FindNamedRunSequence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FindNamedRunSequence))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.Restore != nil {
 		if vtmsg, ok := interface{}(m.Restore).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1268,6 +1276,30 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.NamedRun != nil {
+		if vtmsg, ok := interface{}(m.NamedRun).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.NamedRun)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.Survey != nil {
 		size, err := m.Survey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2234,6 +2266,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FindNamedRunSequence != 0 {
+		n += 10
+	}
 	if m.ListRetention != nil {
 		l = m.ListRetention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2617,6 +2652,16 @@ func (m *ShardResponse) SizeVT() (n int) {
 	}
 	if m.Survey != nil {
 		l = m.Survey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NamedRun != nil {
+		if size, ok := interface{}(m.NamedRun).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.NamedRun)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Policies) > 0 {
@@ -3890,6 +3935,16 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 147:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindNamedRunSequence", wireType)
+			}
+			m.FindNamedRunSequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FindNamedRunSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListRetention", wireType)
@@ -5720,6 +5775,50 @@ func (m *ShardResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Survey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 147:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedRun", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NamedRun == nil {
+				m.NamedRun = &shardpb.NamedRun{}
+			}
+			if unmarshal, ok := interface{}(m.NamedRun).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NamedRun); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 170:
@@ -8021,6 +8120,16 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 147:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindNamedRunSequence", wireType)
+			}
+			m.FindNamedRunSequence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FindNamedRunSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListRetention", wireType)
@@ -9851,6 +9960,50 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			if err := m.Survey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 147:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedRun", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NamedRun == nil {
+				m.NamedRun = &shardpb.NamedRun{}
+			}
+			if unmarshal, ok := interface{}(m.NamedRun).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NamedRun); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 170:
