@@ -1267,10 +1267,13 @@ type ShardSurvey struct {
 	// These describe the state that has rule_checksum. Release 0.9.0 sets neither.
 	HasNoSeals    bool `protobuf:"varint,5,opt,name=has_no_seals,json=hasNoSeals,proto3" json:"has_no_seals,omitempty"`
 	HasNoPolicies bool `protobuf:"varint,6,opt,name=has_no_policies,json=hasNoPolicies,proto3" json:"has_no_policies,omitempty"`
-	// A restore has closed the shard. Release 0.10.0 does not set it.
-	IsRestoring   bool `protobuf:"varint,20,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The restore that keeps the shard closed, and the one that has opened it with its rows. Release 0.10.0 sets neither.
+	ActiveRestoreId    uint64 `protobuf:"fixed64,20,opt,name=active_restore_id,json=activeRestoreId,proto3" json:"active_restore_id,omitempty"`
+	CompletedRestoreId uint64 `protobuf:"fixed64,21,opt,name=completed_restore_id,json=completedRestoreId,proto3" json:"completed_restore_id,omitempty"`
+	// The start of the held history that the active restore has begun to add, or zero.
+	RestoreHoldTimestamp uint64 `protobuf:"fixed64,22,opt,name=restore_hold_timestamp,json=restoreHoldTimestamp,proto3" json:"restore_hold_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
@@ -1345,11 +1348,25 @@ func (x *ShardSurvey) GetHasNoPolicies() bool {
 	return false
 }
 
-func (x *ShardSurvey) GetIsRestoring() bool {
+func (x *ShardSurvey) GetActiveRestoreId() uint64 {
 	if x != nil {
-		return x.IsRestoring
+		return x.ActiveRestoreId
 	}
-	return false
+	return 0
+}
+
+func (x *ShardSurvey) GetCompletedRestoreId() uint64 {
+	if x != nil {
+		return x.CompletedRestoreId
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetRestoreHoldTimestamp() uint64 {
+	if x != nil {
+		return x.RestoreHoldTimestamp
+	}
+	return 0
 }
 
 type CommittedWrite struct {
@@ -1837,7 +1854,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
 	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperands\x12\"\n" +
 	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimit\x12#\n" +
-	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xb5\x02\n" +
+	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xa6\x03\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
@@ -1845,8 +1862,10 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x14has_deletes_or_rules\x18\x04 \x01(\bR\x11hasDeletesOrRules\x12 \n" +
 	"\fhas_no_seals\x18\x05 \x01(\bR\n" +
 	"hasNoSeals\x12&\n" +
-	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\x12!\n" +
-	"\fis_restoring\x18\x14 \x01(\bR\visRestoring\"c\n" +
+	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\x12*\n" +
+	"\x11active_restore_id\x18\x14 \x01(\x06R\x0factiveRestoreId\x120\n" +
+	"\x14completed_restore_id\x18\x15 \x01(\x06R\x12completedRestoreId\x124\n" +
+	"\x16restore_hold_timestamp\x18\x16 \x01(\x06R\x14restoreHoldTimestamp\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
