@@ -64,6 +64,8 @@ const (
 	SuspendedGC Gate = 4
 	// NamedRuns makes a shard keep the cutoffs of its last named purges after it has released their receipts.
 	NamedRuns Gate = 5
+	// NamedVersionIDs gives the puts of a named batch a request ID even if it lies in one shard.
+	NamedVersionIDs Gate = 5
 	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
 	SuccessorChanges Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
@@ -116,6 +118,7 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
 	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,
+	"tidemark.shard.v1.Receipt.has_version_ids":            NamedVersionIDs,
 
 	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,

@@ -135,8 +135,6 @@ type ShardRequest struct {
 	CheckTombstoneMemory *tidemarkpb.WriteRequest `protobuf:"bytes,45,opt,name=check_tombstone_memory,json=checkTombstoneMemory,proto3" json:"check_tombstone_memory,omitempty"`
 	// Return the shard's latest tombstone whose request ID has this sequence, once the writes of key are resolved.
 	FindTombstoneSequence uint64 `protobuf:"fixed64,46,opt,name=find_tombstone_sequence,json=findTombstoneSequence,proto3" json:"find_tombstone_sequence,omitempty"`
-	// Return the shard's last named purge whose request ID has this sequence.
-	FindNamedRunSequence uint64 `protobuf:"fixed64,147,opt,name=find_named_run_sequence,json=findNamedRunSequence,proto3" json:"find_named_run_sequence,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// Filter and log rows that all lie in the shard. The first has key.
@@ -378,13 +376,6 @@ func (x *ShardRequest) GetCheckTombstoneMemory() *tidemarkpb.WriteRequest {
 func (x *ShardRequest) GetFindTombstoneSequence() uint64 {
 	if x != nil {
 		return x.FindTombstoneSequence
-	}
-	return 0
-}
-
-func (x *ShardRequest) GetFindNamedRunSequence() uint64 {
-	if x != nil {
-		return x.FindNamedRunSequence
 	}
 	return 0
 }
@@ -1046,7 +1037,8 @@ type ShardResponse struct {
 	Seals          []*tidemarkpb.NamedSeal          `protobuf:"bytes,82,rep,name=seals,proto3" json:"seals,omitempty"`
 	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
 	// For find_tombstone_sequence: the ID, the cutoff and one span.
-	Tombstone     *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Tombstone *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// For find_tombstone_sequence: the shard's last named purge with that sequence.
 	NamedRun      *shardpb.NamedRun        `protobuf:"bytes,147,opt,name=named_run,json=namedRun,proto3" json:"named_run,omitempty"`
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
@@ -1373,8 +1365,10 @@ type CommittedWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A version without a request ID is not one of the write.
+	HasVersionIds bool `protobuf:"varint,3,opt,name=has_version_ids,json=hasVersionIds,proto3" json:"has_version_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommittedWrite) Reset() {
@@ -1419,6 +1413,13 @@ func (x *CommittedWrite) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *CommittedWrite) GetHasVersionIds() bool {
+	if x != nil {
+		return x.HasVersionIds
+	}
+	return false
 }
 
 // VoterRequests has the requests with get_voter_report that one cycle made for a node.
@@ -1737,7 +1738,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa6\x10\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xee\x0f\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1770,8 +1771,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12W\n" +
 	"\x14check_purge_priority\x18, \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x12checkPurgePriority\x12O\n" +
 	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x126\n" +
-	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x126\n" +
-	"\x17find_named_run_sequence\x18\x93\x01 \x01(\x06R\x14findNamedRunSequence\x12M\n" +
+	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x12M\n" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12,\n" +
 	"\x04load\x18Z \x01(\v2\x18.tidemark.v1.LoadRequestR\x04load\x12N\n" +
 	"\x12log_request_policy\x18P \x01(\v2 .tidemark.shard.v1.RequestPolicyR\x10logRequestPolicy\x12.\n" +
@@ -1865,10 +1865,11 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\x12*\n" +
 	"\x11active_restore_id\x18\x14 \x01(\x06R\x0factiveRestoreId\x120\n" +
 	"\x14completed_restore_id\x18\x15 \x01(\x06R\x12completedRestoreId\x124\n" +
-	"\x16restore_hold_timestamp\x18\x16 \x01(\x06R\x14restoreHoldTimestamp\"c\n" +
+	"\x16restore_hold_timestamp\x18\x16 \x01(\x06R\x14restoreHoldTimestamp\"\x8b\x01\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\x12&\n" +
+	"\x0fhas_version_ids\x18\x03 \x01(\bR\rhasVersionIds\"z\n" +
 	"\rVoterRequests\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +

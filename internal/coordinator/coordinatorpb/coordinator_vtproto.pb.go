@@ -102,14 +102,6 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.FindNamedRunSequence != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FindNamedRunSequence))
-		i--
-		dAtA[i] = 0x9
-		i--
-		dAtA[i] = 0x99
-	}
 	if m.Restore != nil {
 		if vtmsg, ok := interface{}(m.Restore).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1720,6 +1712,16 @@ func (m *CommittedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVersionIds {
+		i--
+		if m.HasVersionIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CommitTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitTimestamp))
@@ -2278,9 +2280,6 @@ func (m *ShardRequest) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FindNamedRunSequence != 0 {
-		n += 10
-	}
 	if m.ListRetention != nil {
 		l = m.ListRetention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2769,6 +2768,9 @@ func (m *CommittedWrite) SizeVT() (n int) {
 	}
 	if m.CommitTimestamp != 0 {
 		n += 9
+	}
+	if m.HasVersionIds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3953,16 +3955,6 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 147:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FindNamedRunSequence", wireType)
-			}
-			m.FindNamedRunSequence = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FindNamedRunSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListRetention", wireType)
@@ -6265,6 +6257,26 @@ func (m *CommittedWrite) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommitTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersionIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersionIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8148,16 +8160,6 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 147:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FindNamedRunSequence", wireType)
-			}
-			m.FindNamedRunSequence = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FindNamedRunSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListRetention", wireType)
@@ -10460,6 +10462,26 @@ func (m *CommittedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CommitTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersionIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersionIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
