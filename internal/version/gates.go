@@ -70,6 +70,8 @@ const (
 	SuccessorChanges Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
 	OrderedReads Gate = 5
+	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
+	StalledReads Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.

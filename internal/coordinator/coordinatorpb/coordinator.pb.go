@@ -153,6 +153,8 @@ type ShardRequest struct {
 	CheckRetention *tidemarkpb.SealChange `protobuf:"bytes,171,opt,name=check_retention,json=checkRetention,proto3" json:"check_retention,omitempty"`
 	// Return the rows of the query's keys that lie in the shard.
 	ReadOperands *OperandQuery `protobuf:"bytes,172,opt,name=read_operands,json=readOperands,proto3" json:"read_operands,omitempty"`
+	// If not zero, a read in request fails with CONFLICT once an unresolved write of its keys has blocked reads for this long.
+	MaxStallNanoseconds int64 `protobuf:"varint,63,opt,name=max_stall_nanoseconds,json=maxStallNanoseconds,proto3" json:"max_stall_nanoseconds,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -441,6 +443,13 @@ func (x *ShardRequest) GetReadOperands() *OperandQuery {
 		return x.ReadOperands
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetMaxStallNanoseconds() int64 {
+	if x != nil {
+		return x.MaxStallNanoseconds
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetPrincipal() string {
@@ -1738,7 +1747,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xee\x0f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa2\x10\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1780,7 +1789,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\arestore\x18e \x01(\v2\x1a.tidemark.shard.v1.RestoreR\arestore\x12O\n" +
 	"\x0elist_retention\x18\xaa\x01 \x01(\v2'.tidemark.coordinator.v1.RetentionQueryR\rlistRetention\x12A\n" +
 	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12K\n" +
-	"\rread_operands\x18\xac\x01 \x01(\v2%.tidemark.coordinator.v1.OperandQueryR\freadOperands\x12\x1c\n" +
+	"\rread_operands\x18\xac\x01 \x01(\v2%.tidemark.coordinator.v1.OperandQueryR\freadOperands\x122\n" +
+	"\x15max_stall_nanoseconds\x18? \x01(\x03R\x13maxStallNanoseconds\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relayJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\vChangeQuery\x12'\n" +

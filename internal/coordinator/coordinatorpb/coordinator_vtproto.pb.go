@@ -198,6 +198,13 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.MaxStallNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStallNanoseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.SuspensionStep != nil {
 		size, err := m.SuspensionStep.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2244,6 +2251,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 		l = m.SuspensionStep.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxStallNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxStallNanoseconds))
+	}
 	if m.LogRequestPolicy != nil {
 		if size, ok := interface{}(m.LogRequestPolicy).(interface {
 			SizeVT() int
@@ -3783,6 +3793,25 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStallNanoseconds", wireType)
+			}
+			m.MaxStallNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStallNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogRequestPolicy", wireType)
@@ -7988,6 +8017,25 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStallNanoseconds", wireType)
+			}
+			m.MaxStallNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStallNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogRequestPolicy", wireType)
