@@ -68,6 +68,8 @@ const (
 	NamedVersionIDs Gate = 5
 	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
 	SuccessorChanges Gate = 5
+	// RecoveredRoles makes a recovery keep the newest roles that one of its members has a copy of.
+	RecoveredRoles Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
 	OrderedReads Gate = 5
 	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
@@ -117,6 +119,7 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
 	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
+	"tidemark.recovery.v1.Plan.roles":            RecoveredRoles,
 
 	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
 	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,

@@ -426,7 +426,7 @@ type RestoreRecord struct {
 	Id           uint64              `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	RepositoryId uint64              `protobuf:"fixed64,2,opt,name=repository_id,json=repositoryId,proto3" json:"repository_id,omitempty"`
 	Restore      *tidemarkpb.Restore `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
-	// These are set from RESTORE_STATE_COPYING_LEDGER on. The restore applies the receipts that the ledger had at ledger_sequence.
+	// These are final from RESTORE_STATE_COPYING_LEDGER on. The restore applies the receipts that the ledger had at ledger_sequence.
 	LedgerSequence uint64 `protobuf:"varint,4,opt,name=ledger_sequence,json=ledgerSequence,proto3" json:"ledger_sequence,omitempty"`
 	// Exceeds every timestamp of the repository.
 	Timestamp             uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`

@@ -250,8 +250,10 @@ type Report struct {
 	BackupError     string `protobuf:"bytes,33,opt,name=backup_error,json=backupError,proto3" json:"backup_error,omitempty"`
 	// The attachment without its state, or empty before cluster version 4.
 	BackupReference []byte `protobuf:"bytes,34,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's copy of the directory's setting with the roles. Unset before cluster version 5.
+	Roles         *SettingCopy `protobuf:"bytes,35,opt,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -410,6 +412,66 @@ func (x *Report) GetBackupReference() []byte {
 	return nil
 }
 
+func (x *Report) GetRoles() *SettingCopy {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+// SettingCopy is a committed value of one of the directory's settings.
+type SettingCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Sequence      uint64                 `protobuf:"fixed64,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingCopy) Reset() {
+	*x = SettingCopy{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingCopy) ProtoMessage() {}
+
+func (x *SettingCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingCopy.ProtoReflect.Descriptor instead.
+func (*SettingCopy) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SettingCopy) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *SettingCopy) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // Log describes one replica's checkpoint and log.
 type Log struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +495,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +507,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +520,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Log) GetShardId() uint64 {
@@ -536,7 +598,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +610,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +623,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetIndex() uint64 {
@@ -610,7 +672,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +684,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +697,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Contents) GetHighestTimestamp() uint64 {
@@ -717,13 +779,15 @@ type Plan struct {
 	DetachesBackup bool `protobuf:"varint,30,opt,name=detaches_backup,json=detachesBackup,proto3" json:"detaches_backup,omitempty"`
 	// The report's backup_reference. It stands for the attachment until the successor's directory has answered.
 	BackupReference []byte `protobuf:"bytes,31,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest of the members' copies, if the directory's log may lack it.
+	Roles         *SettingCopy `protobuf:"bytes,32,opt,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +799,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +812,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Plan) GetPredecessorId() uint64 {
@@ -835,6 +899,13 @@ func (x *Plan) GetBackupReference() []byte {
 	return nil
 }
 
+func (x *Plan) GetRoles() *SettingCopy {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -847,7 +918,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +930,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +943,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetNodeId() uint32 {
@@ -932,7 +1003,7 @@ type ShardPlan struct {
 
 func (x *ShardPlan) Reset() {
 	*x = ShardPlan{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1015,7 @@ func (x *ShardPlan) String() string {
 func (*ShardPlan) ProtoMessage() {}
 
 func (x *ShardPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1028,7 @@ func (x *ShardPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlan.ProtoReflect.Descriptor instead.
 func (*ShardPlan) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardPlan) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1054,7 +1125,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1137,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1150,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeState) GetPlans() []*Plan {
@@ -1128,7 +1199,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcd\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x06\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -1151,7 +1222,11 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x0fbackup_sequence\x18\x1f \x01(\x06R\x0ebackupSequence\x12)\n" +
 	"\x10backup_timestamp\x18  \x01(\x06R\x0fbackupTimestamp\x12!\n" +
 	"\fbackup_error\x18! \x01(\tR\vbackupError\x12)\n" +
-	"\x10backup_reference\x18\" \x01(\fR\x0fbackupReference\"\x87\x03\n" +
+	"\x10backup_reference\x18\" \x01(\fR\x0fbackupReference\x127\n" +
+	"\x05roles\x18# \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\"?\n" +
+	"\vSettingCopy\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x06R\bsequence\"\x87\x03\n" +
 	"\x03Log\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1177,7 +1252,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12-\n" +
 	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
-	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\x8b\x04\n" +
+	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xc4\x04\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1191,7 +1266,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x17system_resolved_through\x18\x14 \x01(\x06R\x15systemResolvedThrough\x12#\n" +
 	"\rsystem_cutoff\x18\x15 \x01(\x06R\fsystemCutoff\x12'\n" +
 	"\x0fdetaches_backup\x18\x1e \x01(\bR\x0edetachesBackup\x12)\n" +
-	"\x10backup_reference\x18\x1f \x01(\fR\x0fbackupReference\"\x82\x01\n" +
+	"\x10backup_reference\x18\x1f \x01(\fR\x0fbackupReference\x127\n" +
+	"\x05roles\x18  \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\"\x82\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +
@@ -1232,53 +1308,56 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: tidemark.recovery.v1.Request
 	(*Run)(nil),                        // 1: tidemark.recovery.v1.Run
 	(*Position)(nil),                   // 2: tidemark.recovery.v1.Position
 	(*Report)(nil),                     // 3: tidemark.recovery.v1.Report
-	(*Log)(nil),                        // 4: tidemark.recovery.v1.Log
-	(*Change)(nil),                     // 5: tidemark.recovery.v1.Change
-	(*Contents)(nil),                   // 6: tidemark.recovery.v1.Contents
-	(*Plan)(nil),                       // 7: tidemark.recovery.v1.Plan
-	(*Member)(nil),                     // 8: tidemark.recovery.v1.Member
-	(*ShardPlan)(nil),                  // 9: tidemark.recovery.v1.ShardPlan
-	(*NodeState)(nil),                  // 10: tidemark.recovery.v1.NodeState
-	(*tidemarkpb.NodeAddress)(nil),     // 11: tidemark.v1.NodeAddress
-	(*tidemarkpb.ShardDescriptor)(nil), // 12: tidemark.v1.ShardDescriptor
-	(*shardpb.Command)(nil),            // 13: tidemark.shard.v1.Command
-	(*shardpb.Split)(nil),              // 14: tidemark.shard.v1.Split
+	(*SettingCopy)(nil),                // 4: tidemark.recovery.v1.SettingCopy
+	(*Log)(nil),                        // 5: tidemark.recovery.v1.Log
+	(*Change)(nil),                     // 6: tidemark.recovery.v1.Change
+	(*Contents)(nil),                   // 7: tidemark.recovery.v1.Contents
+	(*Plan)(nil),                       // 8: tidemark.recovery.v1.Plan
+	(*Member)(nil),                     // 9: tidemark.recovery.v1.Member
+	(*ShardPlan)(nil),                  // 10: tidemark.recovery.v1.ShardPlan
+	(*NodeState)(nil),                  // 11: tidemark.recovery.v1.NodeState
+	(*tidemarkpb.NodeAddress)(nil),     // 12: tidemark.v1.NodeAddress
+	(*tidemarkpb.ShardDescriptor)(nil), // 13: tidemark.v1.ShardDescriptor
+	(*shardpb.Command)(nil),            // 14: tidemark.shard.v1.Command
+	(*shardpb.Split)(nil),              // 15: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
-	7,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
+	8,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
 	1,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
-	7,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
-	11, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
-	4,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
-	12, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
+	8,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
+	12, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
+	5,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
+	13, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
 	1,  // 6: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
-	12, // 7: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 8: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
-	5,  // 9: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
-	6,  // 10: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
-	13, // 11: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
-	6,  // 12: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	8,  // 13: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	9,  // 14: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
-	12, // 15: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 16: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	2,  // 17: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	14, // 18: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	7,  // 19: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	1,  // 20: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
-	0,  // 21: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	3,  // 22: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 7: tidemark.recovery.v1.Report.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	13, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 9: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
+	6,  // 10: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
+	7,  // 11: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
+	14, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
+	7,  // 13: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
+	9,  // 14: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	10, // 15: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	4,  // 16: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	13, // 17: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 18: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	2,  // 19: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	15, // 20: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	8,  // 21: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	1,  // 22: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 23: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	3,  // 24: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1292,7 +1371,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
