@@ -8,27 +8,46 @@ Retention policies and a repository's `--keep` subtracted an age from the wall t
 
 ## Design
 
-The cluster has an **elapsed time**, which only monotonic clocks advance. An **offset** is the median wall time less the elapsed time, and is
+Ages are **elapsed time**, which only monotonic clocks advance. An **offset** is the lowest timestamp that a node can issue, less the elapsed time, and is
 constant while the clocks are right. A row or file from the last `keep` has a timestamp of at least its elapsed time plus the offset of that moment. So
 
     cutoff = elapsed time − keep + the lowest offset of the last keep
 
 covers nothing younger, whichever of the offsets was right. A step stops counting once it is `keep` old.
 
+**Invariant: an observation ages only by what a monotonic clock has measured since it was made.** A node keeps its own observations in its own monotonic time.
+Each value of the setting `clock_history` is an immutable snapshot. Its age is the time since the node saw it, or what the uptime of a machine that it names proves.
+The directory's leader writes the last snapshot of another process, so aged, together with the later observations.
+
 | Question | Choice | Rejected |
 |---|---|---|
-| Who observes | Every node, four times a second. It exchanges its copy with the directory's leader each second. | Only that leader: shards take writes while the directory has none. |
-| Merging copies | The higher elapsed time, and the union of the offsets. | Counting in each leader, as receipts do: each change of leader loses time, and a policy's lag is 10 s. |
-| Storage | The setting `clock_history`, after a step and every 10 s | Each shard's log: idle shards would need entries, and backups a second mechanism. |
-| All processes restart | The setting relates the elapsed time to the uptimes of the last 16 machines that reported. | Trusting the wall clock across the gap, which was the bug. [Only those of the directory's leaders](bugs/leader-reboot-delays-retention.md). |
+| Who observes | Every node, four times a second. It reports to the directory's leader each second. | Only that leader: shards take writes while the directory has none. |
+| What it observes | The higher of its reference and its hybrid clock, which stands still after a step backwards | The reference alone, as in 0.10.0: [a step of 3 s counted with its whole size](bugs/local-clock-step-delays-all-retention.md). |
+| Merging | Snapshots replace each other. | The higher elapsed time of two copies, as in 0.10.0. That [aged observations by an outage that preceded them](bugs/late-survivor-removes-young-rows.md). |
+| Storage | The setting, after a step and every 10 s | Each shard's log: idle shards would need entries, and backups a second mechanism. |
+| All processes restart | A snapshot names up to 16 machines that reported in the 2 s before it. | Trusting the wall clock across the gap. [Only the directory's leaders](bugs/leader-reboot-delays-retention.md). Keeping silent machines. |
 | All machines reboot | The outage [does not count](bugs/outage-delays-retention.md). | Pausing all policies until an operator confirms the time: every power loss would stop retention. |
+| One machine is suspended | See below. | |
 | Size | 32 offsets. Two that merge keep the lower value and the later end, which only delays. | |
 
-The rejected options were reasoned about, not built.
+## The model
+
+`TestNoCutoffCoversAYoungRow` in `internal/purge/clockhistory` runs four nodes through restarts, reboots, suspensions, partitions, changes of leader, and steps of
+all clocks or of one reference. It compares each node's cutoffs with the true ages of rows. Its messages have no latency. Of its 200 seeds, 3 fail if a snapshot
+names silent machines, 22 if the elapsed time of one snapshot is applied to the next, and 7 if the last offsets do not last until the next snapshot.
+
+A suspended machine's monotonic clock misses time, so its offsets look like a step backwards, and would delay all retention. This is the one exception to the invariant:
+
+| Rule when the leader's elapsed time jumps ahead of the node's | Seeds of 2,000 that removed a young row |
+|---|---|
+| None: each suspension delays all rows by its length | 0 |
+| Discard the offsets that ended within 2 s of the last contact, and sample nothing for 2 s | 38 |
+| Discard only those of them that the setting has | 25 |
+| **Chosen:** discard those only if the node's reference jumps equally far within 2 s | 0 |
 
 ## Limits
 
 - The history starts when a cluster is created, restored or reaches cluster version 4, and trusts the clocks of that moment for older timestamps.
   Below version 4, each process knows only the steps that it has seen.
-- A step backwards delays removals by its size for one `keep`, even if it was brief.
-- Nothing expires early unless a monotonic clock runs fast while the wall clocks step, or [a node starts late after an outage](bugs/late-survivor-removes-young-rows.md).
+- A step backwards delays removals for one `keep`: by its duration or its size, whichever is less, and by its size if a node starts during it.
+- A row can expire early if a monotonic clock runs fast while the wall clocks step, or if [its low timestamp is never reported](bugs/unreported-clock-step-removes-young-rows.md).

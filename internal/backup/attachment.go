@@ -123,14 +123,16 @@ func (service *Service) checkShorterKeep(status *pb.BackupStatus, previousKeepSe
 	keepSeconds, restore := status.Repository.Schedule.KeepSeconds, service.restore.GetRestore()
 	// A first base is no older than the attachment, but those of a previous writer are.
 	hasOnlyOlderBases := status.BaseTimestamp == 0 && restore.GetTakeOver() && restore.Source.Url == status.Repository.Url
-	age := service.Clock.GetPhysicalTime().ToTime().Sub(hlc.Timestamp(cmp.Or(status.BaseTimestamp, status.AttachedTimestamp)).ToTime())
-	hasExpired := status.BaseTimestamp != 0 && status.Repository.BaseFileBytes == 0 && age > time.Duration(previousKeepSeconds)*time.Second
+	base := hlc.Timestamp(cmp.Or(status.BaseTimestamp, status.AttachedTimestamp))
+	age := service.Clock.GetPhysicalTime().ToTime().Sub(base.ToTime())
+	hasExpired := status.BaseTimestamp != 0 && status.Repository.BaseFileBytes == 0 &&
+		base < service.getAgeCutoff(time.Duration(previousKeepSeconds)*time.Second)
 	switch {
 	case keepSeconds >= previousKeepSeconds || hasExpired:
 	case hasOnlyOlderBases:
 		return pb.NewInvalidError("keep_seconds of %d could delete the previous writer's bases before they are replaced; "+
 			"run 'tidemark backup create' first", keepSeconds)
-	case age > time.Duration(keepSeconds)*time.Second/2:
+	case base < service.getAgeCutoff(time.Duration(keepSeconds)*time.Second/2):
 		return pb.NewInvalidError("keep_seconds of %d could delete the last base of a span before it is replaced: that is up to %.0f s old, "+
 			"expected at most half of keep_seconds; run 'tidemark backup create' first", keepSeconds, age.Seconds())
 	}

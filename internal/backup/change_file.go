@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -76,6 +77,9 @@ func (writer *changeWriter) writeWindows(task *task, last *repository.FileName, 
 	if len(windows) == 0 {
 		return nil
 	}
+	// A file ages from its timestamp, so that follows the node's timestamps where a step backwards has left the clock below them.
+	lowest := slices.MinFunc(windows, func(left, right shardWindow) int { return cmp.Compare(left.After, right.After) }).After
+	timestamp = max(timestamp, min(lowest, writer.Clock.GetTimestamp().Add(-writer.getLiveMargin()-2*writer.Clock.GetMaxOffset())))
 	// A directory that was unmounted or replaced would accept the files.
 	opened, err := task.openRepository(writer.target.Status.Repository.Url, writer.target.RepositoryId)
 	if err == nil {

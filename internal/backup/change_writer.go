@@ -40,6 +40,8 @@ type changeWriter struct {
 	progress changeProgress
 	// gapScans has the led shards that had more than maxUnresolvedSpanCount unresolved spans in the last round.
 	gapScans map[identity.ShardID]*gapScan
+	// uncovered has the led shards with timestamps that are ahead of the clock, and above the coverage of all keys.
+	uncovered map[identity.ShardID]uncoveredTimestamp
 	// Each of these is the end of a stream, or zero if the next file starts one.
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
@@ -92,7 +94,7 @@ func (writer *changeWriter) addCoverage(described *pb.Repository) {
 // getOldestStart returns the lowest timestamp from which to continue. An older base precedes the schedule, or has outlived
 // the files that continued it.
 func (writer *changeWriter) getOldestStart() hlc.Timestamp {
-	return max(hlc.Timestamp(writer.target.ChangeStartTimestamp), writer.Clock.GetPhysicalTime().Add(-writer.getKeep()/4*3))
+	return max(hlc.Timestamp(writer.target.ChangeStartTimestamp), writer.getAgeCutoff(writer.getKeep()/4*3))
 }
 
 func (writer *changeWriter) isCurrent() bool { return writer.changeWriter == writer }
@@ -154,17 +156,18 @@ func (service *Service) listLedShards() []*replica.Replica {
 	})
 }
 
-// advanceShards waits until each led shard has applied timestamp, but only for a part of the interval.
-func (writer *changeWriter) advanceShards(task *task, timestamp hlc.Timestamp) {
+// advanceShards waits until each led shard has applied at least now, but only for a part of the interval.
+func (writer *changeWriter) advanceShards(task *task, now hlc.Timestamp) {
 	leaders := writer.listLedShards()
+	timestamps := writer.chooseRoundTimestamps(leaders, now)
 	if len(leaders) == 0 {
 		return
 	}
 	_ = task.awaitCall(func(done func(*pb.Error)) {
 		waitingCount, finish := len(leaders), sync.OnceFunc(func() { done(nil) })
 		writer.Loop.Schedule(writer.getInterval()/8, finish)
-		for _, leader := range leaders {
-			leader.WaitUntilReadable(nil, timestamp, func(*pb.Error) {
+		for index, leader := range leaders {
+			leader.WaitUntilReadable(nil, timestamps[index], func(*pb.Error) {
 				waitingCount--
 				if waitingCount == 0 {
 					finish()

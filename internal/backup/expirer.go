@@ -63,6 +63,14 @@ func (now expiryTime) getCutoff(keep time.Duration) hlc.Timestamp {
 	return now.wallTime.Add(-now.steps.GetForwardStep(keep)).Add(-keep)
 }
 
+// getAgeCutoff returns the highest timestamp that has age, as the expiry counts it. While the steps are unknown, it trusts the clock.
+func (service *Service) getAgeCutoff(age time.Duration) hlc.Timestamp {
+	if now := service.getExpiryTime(); now.wallTime != 0 {
+		return now.getCutoff(age)
+	}
+	return service.Clock.GetPhysicalTime().Add(-age)
+}
+
 // findFiles blocks. It sets err only for a failure after which the pass can continue.
 func (listing *fileListing) findFiles(opened *repository.Repository) (err error) {
 	listing.streams, err = opened.ListStreams()

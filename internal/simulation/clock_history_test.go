@@ -10,10 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // maxRetentionLag is the promised lag of a short --keep.
@@ -138,10 +141,11 @@ func TestShardIsOverdueWhileAStepDelaysItsRows(t *testing.T) {
 			scenario.rebootAllMachines(time.Minute)
 			scenario.runFor(time.Minute)
 		},
-		"brief step backwards": func(scenario *scenario) {
-			scenario.runFor(55 * time.Second)
+		"step backwards across a restart": func(scenario *scenario) {
+			scenario.runFor(53 * time.Second)
+			scenario.killAllProcesses(time.Second)
 			scenario.stepAllClocks(-10 * time.Minute)
-			scenario.runFor(3 * time.Second)
+			scenario.runFor(5 * time.Second)
 			scenario.stepAllClocks(0)
 		},
 	} {
@@ -165,25 +169,81 @@ func TestShardIsOverdueWhileAStepDelaysItsRows(t *testing.T) {
 	}
 }
 
-func TestWrongClocksOfOneShardDelayNoOtherShardsRows(t *testing.T) {
+// startShardsWithSeparateClocks returns a cluster in which machines 4 and 5 decide the reference of the second shard only.
+func startShardsWithSeparateClocks(t *testing.T) *scenario {
 	t.Parallel()
 	scenario := startScenario(t, 1, configureThreeVotersOnSevenMachines)
 	scenario.assignVoters(identity.DirectoryShardID, 0, 1, 2)
 	scenario.assignVoters(firstShard, 0, 1, 2)
 	scenario.assignVoters(firstShard+1, 3, 4, 5)
+	return scenario
+}
+
+func (scenario *scenario) stepClocksOfSecondShard(offset time.Duration) {
+	scenario.machines[4].setClockOffset(offset)
+	scenario.machines[5].setClockOffset(offset)
+}
+
+// stepSecondShardBeforeRowIsDue ends 2*maxRetentionLag after a row of the first shard is due.
+func stepSecondShardBeforeRowIsDue(t *testing.T, duration time.Duration) *scenario {
+	scenario := startShardsWithSeparateClocks(t)
 	scenario.setRetention(1, 2, time.Minute)
 	scenario.putKey(1, 1)
-	scenario.runFor(55 * time.Second)
-	for _, offset := range []time.Duration{-10 * time.Minute, 0} {
-		scenario.machines[4].setClockOffset(offset)
-		scenario.machines[5].setClockOffset(offset)
-		scenario.runFor(3 * time.Second)
-	}
-	scenario.runFor(2 * maxRetentionLag)
+	scenario.runFor(58*time.Second - duration)
+	scenario.stepClocksOfSecondShard(-10 * time.Minute)
+	scenario.runFor(duration)
+	scenario.stepClocksOfSecondShard(0)
+	scenario.runFor(2*time.Second + 2*maxRetentionLag)
+	return scenario
+}
+
+func TestBriefStepOfOneShardsClocksDelaysNoOtherShardsRows(t *testing.T) {
+	scenario := stepSecondShardBeforeRowIsDue(t, 3*time.Second)
+	require.Len(t, scenario.history.retention.purges, 1)
+	require.Zero(t, scenario.countOverdueShards())
+}
+
+func TestWrongClocksOfOneShardDelayNoOtherShardsRows(t *testing.T) {
+	scenario := stepSecondShardBeforeRowIsDue(t, 45*time.Second)
 	assert.NotEmpty(knownbug.ExpectFailure(t, "local-clock-step-delays-all-retention"), scenario.history.retention.purges)
 	require.Positive(t, scenario.countOverdueShards())
 	scenario.runFor(time.Minute)
 	require.Len(t, scenario.history.retention.purges, 1)
+}
+
+// countEarlyPurgesAfterStepOfSecondShard writes a row to that shard while its clocks are behind, and then restarts its nodes.
+func countEarlyPurgesAfterStepOfSecondShard(t *testing.T, isReported bool) int {
+	const keep = time.Minute
+	scenario := startShardsWithSeparateClocks(t)
+	voters, key := scenario.machines[3:6], scenario.findShard(firstShard+1).descriptor.GetKeySpan().Start
+	keyIndex := 0
+	for string(makeKey(keyIndex)) < string(key) {
+		keyIndex++
+	}
+	scenario.setRetention(keyIndex, keyIndex+1, keep)
+	scenario.client.routes.Update(voters[0].node.Store.GetRoute(firstShard + 1))
+	scenario.setLinksBlocked(voters, scenario.machines[:3], !isReported)
+	scenario.stepClocksOfSecondShard(-5 * time.Minute)
+	scenario.runFor(keep)
+	writeTime := scenario.getTime()
+	scenario.putKey(keyIndex, 1)
+	scenario.runFor(2 * time.Second)
+	for _, machine := range voters {
+		machine.kill(time.Second)
+	}
+	scenario.stepClocksOfSecondShard(0)
+	scenario.setLinksBlocked(voters, scenario.machines[:3], false)
+	scenario.runFor(writeTime + keep - scenario.getTime())
+	return len(scenario.history.retention.purges)
+}
+
+func TestReportedStepBackwardsRemovesNoYoungRow(t *testing.T) {
+	assert.Zero(t, countEarlyPurgesAfterStepOfSecondShard(t, true))
+}
+
+func TestUnreportedStepBackwardsRemovesNoYoungRow(t *testing.T) {
+	purgeCount := countEarlyPurgesAfterStepOfSecondShard(t, false)
+	assert.Zero(knownbug.ExpectFailure(t, "unreported-clock-step-removes-young-rows"), purgeCount)
 }
 
 func TestForwardStepOfAllClocksDeletesNoBackup(t *testing.T) {
@@ -229,5 +289,60 @@ func TestSpanOfAnUnavailableShardIsStaleWhileTimestampsAreAhead(t *testing.T) {
 	source.putRow()
 	source.runFor(maxBackupLag)
 	coverage := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{})
-	assert.NotEmpty(knownbug.ExpectFailure(t, "clock-step-hides-stale-span"), coverage.ListStaleSpans())
+	assert.NotEmpty(t, coverage.ListStaleSpans())
+}
+
+func TestTimestampsThatAreAheadStopRisingOnceAllSpansAreCovered(t *testing.T) {
+	source := startSourceAheadOfClocks(t)
+	listStaleSpans := func() []*pb.StaleSpan {
+		return repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).ListStaleSpans()
+	}
+	requireNoRise := func() {
+		first := source.putRow()
+		source.runFor(2 * repository.MaxLag)
+		require.Less(t, time.Duration(source.putRow()-first), time.Second)
+		require.Empty(t, listStaleSpans())
+	}
+	requireNoRise()
+	source.dropShardMessages(firstShard + 1)
+	source.runFor(repository.MaxLag + maxBackupLag)
+	require.NotEmpty(t, listStaleSpans())
+	source.world.SetFilter(nil)
+	source.runFor(15 * time.Second)
+	requireNoRise()
+}
+
+func TestSpanIsStaleWithoutTheDirectoryWhileTimestampsAreAhead(t *testing.T) {
+	source := startSourceAheadOfClocks(t)
+	source.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+		message, err := replica.DecodeMessage(payload)
+		return channel != transport.ChannelReplica || err != nil || message.Shard == firstShard
+	})
+	source.runFor(repository.MaxLag + 5*time.Second)
+	require.NotEmpty(t, repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).ListStaleSpans())
+}
+
+func TestForwardStepAgesNoBaseForAShorterKeep(t *testing.T) {
+	source := startSourceWithSlowBases(t)
+	require.Nil(t, source.trySchedule(0, 0))
+	source.putAndWaitForCoverage()
+	source.stepAllClocks(2 * time.Hour)
+	source.runFor(2 * time.Second)
+	require.Nil(t, source.trySchedule(0, uint64(time.Hour/time.Second)))
+}
+
+func TestStreamThatBeginsDuringAStepBackwardsKeepsItsFiles(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 20, 60)
+	source.runFor(70 * time.Second)
+	source.stepAllClocks(-5 * time.Minute)
+	source.runFor(time.Second)
+	oldFiles := source.listDataFiles()
+	newLeader := source.machines[slices.IndexFunc(source.machines, func(next *machine) bool { return next.countDataLeaderships() == 0 })]
+	source.transferLeader(firstShard, newLeader)
+	source.putAndWaitForCoverage()
+	files := slices.DeleteFunc(source.listDataFiles(), func(name string) bool { return slices.Contains(oldFiles, name) })
+	require.NotEmpty(t, files)
+	source.stepAllClocks(0)
+	source.runFor(10 * time.Second)
+	require.Equal(t, files, source.selectExistingFiles(files))
 }

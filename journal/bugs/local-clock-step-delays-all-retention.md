@@ -1,6 +1,6 @@
 # A step backwards of most clocks around one node delays retention and the backups' expiry everywhere
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of the fixes for wrong clocks.
 
@@ -10,9 +10,13 @@ A row in another shard, whose voters all had right clocks, was still readable 20
 **Cause:** A node's reference is the median of the nodes that share a shard with it, which a minority of the cluster can decide.
 The [history of offsets](../clock-history.md) is one for all keys, so that node's low offset lowers every cutoff for one `--keep`.
 
-**Fix:** None was built. Ignoring such an offset is unsafe: a leader with that reference gives its rows low timestamps, which would then expire early.
-A complete fix relates each offset to the spans that its node led. The delayed shards [raise the alert](late-retention-raises-no-alert.md).
+**Fix:** A node's timestamps stand still after a step backwards, so it reports those instead of its reference. A step now delays by its duration, if that is
+less than its size and no node starts during it. A new stream of change files takes its time from the same clock.
 
-**Test:** The expected failure `TestWrongClocksOfOneShardDelayNoOtherShardsRows` in `internal/simulation`.
+**What is left:** A longer step still delays all shards, which [raise the alert](late-retention-raises-no-alert.md). Ignoring it would remove that node's rows early.
+A complete fix relates each offset to the spans that its node led, and was not built.
 
-**Cost:** None.
+**Test:** `TestBriefStepOfOneShardsClocksDelaysNoOtherShardsRows`, `TestStreamThatBeginsDuringAStepBackwardsKeepsItsFiles`, and the expected failure
+`TestWrongClocksOfOneShardDelayNoOtherShardsRows` with a step of 45 s, in `internal/simulation`.
+
+**Cost:** While timestamps stand still, the directory writes the setting about once a second instead of every 10 s.

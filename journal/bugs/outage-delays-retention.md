@@ -8,7 +8,8 @@ State: unfixable
 although it was due.
 
 **Cause:** No monotonic clock has measured the outage, so it is no part of the [elapsed time](../clock-history.md). Earlier rows and files stay longer
-by its length and up to 10 s, and only rows [raise an alert](late-retention-raises-no-alert.md). The same holds if all processes stop, and the 16 machines that last reported reboot.
+by its length and up to 10 s, and only rows [raise an alert](late-retention-raises-no-alert.md). The same holds if all processes stop, and the machines that
+[the last write of the history names](late-survivor-removes-young-rows.md) reboot or return too late.
 
 **Fix:** None covers both of these runs, in which a row is written under a policy that keeps it for K:
 
@@ -17,6 +18,10 @@ by its length and up to 10 s, and only rows [raise an alert](late-retention-rais
 
 Every node has the same disk, clocks and messages in both, and acts alike. The first run must remove the row within the lag, and the second must keep it for K.
 A late removal can be made up for, by `delete-range --written-before` or a shorter `--keep`, and an early one cannot. So the row stays.
+
+**Failed attempt:** A leader on a rebooted machine took the outage's length from the wall clocks, as 0.9.0 did in effect. The first run then passed, and both cases of
+`TestRowsAgeInElapsedTime` with a reboot of all machines failed. A hardware clock or the kernel's synchronization status cannot separate the runs:
+a wrong one is how the second run arises.
 
 **Test:** The expected failure `TestRetentionKeepsItsLagAfterAllMachinesWereOff` in `internal/simulation`. `TestRowsAgeInElapsedTime` has the second run.
 

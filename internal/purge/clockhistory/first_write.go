@@ -2,7 +2,6 @@ package clockhistory
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
@@ -18,9 +17,9 @@ func (tracker *Tracker) EnsureStored(done func(*pb.Error)) {
 		if len(old) > 0 {
 			return old, nil
 		}
-		if tracker.sampleClock(); len(tracker.history) == 0 {
+		if tracker.sampleClock(); len(tracker.estimator.local) == 0 {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node has not compared its clock with its peers' yet")
 		}
-		return shardpb.MustMarshal(encodeHistory(tracker.history, tracker.getElapsedTime())), nil
+		return tracker.estimator.newSetting(old, tracker.options.Loop.GetMonotonicTime()), nil
 	}, done)
 }

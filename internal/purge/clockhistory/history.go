@@ -13,10 +13,13 @@ import (
 const (
 	// offsetTolerance is the difference up to which two offsets count as the lower one.
 	offsetTolerance = 100 * time.Millisecond
-	maxOffsetCount  = 32
+	// minStoredStep is the step above which the leader writes the setting at once. Timestamps that stand still reach it once a second.
+	minStoredStep  = 750 * time.Millisecond
+	maxOffsetCount = 32
 )
 
-// observation is a wall time less the elapsed time, and the elapsed time at which that was last observed.
+// observation is a node's lowest next timestamp less a clock's time, and that clock's time at which this was last observed.
+// The clock is the elapsed time in a message, and otherwise the node's monotonic clock.
 type observation struct{ offset, endTime time.Duration }
 
 // history is immutable. Both fields ascend, because a later and lower offset makes an observation irrelevant.
@@ -62,8 +65,26 @@ func (known history) getLastOffset() time.Duration {
 	return known[len(known)-1].offset
 }
 
+// findLowestOffset considers the observations that have lasted until startTime or later.
+func (known history) findLowestOffset(startTime time.Duration) (_ time.Duration, isFound bool) {
+	index := slices.IndexFunc(known, func(next observation) bool { return next.endTime >= startTime })
+	if index < 0 {
+		return 0, false
+	}
+	return known[index].offset, true
+}
+
+// shiftTime returns the same observations for a clock that is ahead by difference.
+func (known history) shiftTime(difference time.Duration) history {
+	shifted := make(history, len(known))
+	for index, next := range known {
+		shifted[index] = observation{next.offset - difference, next.endTime + difference}
+	}
+	return shifted
+}
+
 func decodeHistory(message *purgepb.ClockHistory) (decoded history) {
-	for _, next := range message.Offsets {
+	for _, next := range message.GetOffsets() {
 		decoded = append(decoded, observation{time.Duration(next.Offset), time.Duration(next.EndTime)})
 	}
 	return decoded
@@ -89,9 +110,9 @@ type Steps struct {
 // GetForwardStep returns by how much the reference time is ahead of the lowest one that any moment of the last age implies.
 // A timestamp has that age only once it is older than the sum of both.
 func (steps Steps) GetForwardStep(age time.Duration) time.Duration {
-	index := slices.IndexFunc(steps.history, func(next observation) bool { return steps.current.endTime-next.endTime <= age })
-	if index < 0 || steps.current.offset-steps.history[index].offset <= steps.minStep {
+	offset, isFound := steps.history.findLowestOffset(steps.current.endTime - age)
+	if !isFound || steps.current.offset-offset <= steps.minStep {
 		return 0
 	}
-	return steps.current.offset - steps.history[index].offset
+	return steps.current.offset - offset
 }
