@@ -90,6 +90,7 @@ func New(options Options) *Service {
 	service.Clocks = clockhistory.StartTracker(clockhistory.Options{
 		Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Directory: options.Directory,
 	})
+	options.Store.Scheduler.SetProvenTimeSource(service.Clocks.GetProvenTime)
 	service.Retention = &retention.Service{
 		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
 		Clocks: service.Clocks, CheckGate: options.Directory.CheckGate,

@@ -69,6 +69,15 @@ func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
 }
 
 func TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt(t *testing.T) {
+	assert.Zero(t, countCopiesAtDeadlineAfterOutage(t, (*machine).kill))
+}
+
+func TestErasureMeetsItsDeadlineAfterAPowerLossThatEndsBeforeIt(t *testing.T) {
+	nodeCount := countCopiesAtDeadlineAfterOutage(t, (*machine).powerOff)
+	assert.Zero(knownbug.ExpectFailure(t, "erasure-late-after-outage"), nodeCount)
+}
+
+func countCopiesAtDeadlineAfterOutage(t *testing.T, stopMachine func(*machine, time.Duration)) (nodeCount int) {
 	configure := func(parameters *parameters) {
 		shortenHistory(parameters)
 		parameters.historyDuration, parameters.erasureDeadline = 30*time.Second, 150*time.Second
@@ -81,11 +90,12 @@ func TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt(t *testing.T) {
 		require.Nil(scenario.t, scenario.tryWrite(put))
 		scenario.purgeKeys(1, 2)
 		for _, machine := range scenario.machines {
-			machine.kill(scenario.erasureDeadline - remainingTime)
+			stopMachine(machine, scenario.erasureDeadline-remainingTime)
 		}
 		scenario.runFor(scenario.erasureDeadline)
 		require.NoError(t, scenario.findProblem())
-		assert.Zero(knownbug.ExpectFailure(t, "erasure-late-after-outage"), scenario.countNodesWithValue(put))
+		nodeCount = scenario.countNodesWithValue(put)
 		require.True(t, scenario.waitUntil(func() bool { return scenario.countNodesWithValue(put) == 0 }, scenario.erasureDeadline))
 	})
+	return nodeCount
 }

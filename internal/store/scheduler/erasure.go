@@ -12,6 +12,13 @@ import (
 type clockStepFilters struct {
 	// clockSteps delays a forward step by getClockStepDelay, and historySteps by the whole history.
 	clockSteps, historySteps hlc.StepFilter
+	// getProvenTime is nil until SetProvenTimeSource.
+	getProvenTime func(age time.Duration) hlc.Timestamp
+}
+
+// SetProvenTimeSource sets a function that returns the time without any step that may be younger than age, or else zero.
+func (scheduler *Scheduler) SetProvenTimeSource(getProvenTime func(age time.Duration) hlc.Timestamp) {
+	scheduler.steps.getProvenTime = getProvenTime
 }
 
 // getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
@@ -35,7 +42,7 @@ func (scheduler *Scheduler) getClockStepDelay() time.Duration {
 	return min(scheduler.Erasure.GetHistory(), scheduler.getMaxGCLag(), time.Hour)
 }
 
-// limitGCTime returns the time from which a leader measures the history. A new process cannot tell an outage from
+// limitGCTime returns the time from which a leader measures the history. A new process cannot tell an unmeasured outage from
 // clocks that are ahead, so it takes the time by which the shard's last request for a GC threshold is overdue for a forward step.
 func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.Timestamp {
 	steps, state := &scheduler.steps, local.Replica.GetState()
@@ -49,6 +56,9 @@ func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.T
 			local.maxStartTime = limit.Add(scheduler.Erasure.GetGCInterval() - age)
 		}
 		limit = local.maxStartTime.Add(age)
+	}
+	if steps.getProvenTime != nil {
+		limit = max(limit, steps.getProvenTime(scheduler.getShardHistory(local)))
 	}
 	if age >= scheduler.getClockStepDelay() {
 		return scheduler.limitGCLag(limit, gcTime)
