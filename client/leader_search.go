@@ -25,6 +25,8 @@ type leaderSearch struct {
 	startTime, nextTime time.Duration
 	// hasLeader is set from a successful retry, which returns no route, until the next failure.
 	hasLeader bool
+	// asksFollower alternates. The hinted leader may serve again, or be deposed and never learn of its successor.
+	asksFollower bool
 }
 
 // leaderSearches is indexed by shard ID.
@@ -48,6 +50,9 @@ func (searches leaderSearches) reserveRetry(delayed *call, now time.Duration) ti
 	}
 	search.sentCall, search.nextTime = delayed, now+routing.StallTimeout
 	delayed.retry.SetRotation(rand.Uint32()) // Calls with equally many attempts would all ask the same voter.
+	if search.asksFollower = !search.asksFollower && !search.hasLeader; search.asksFollower {
+		delayed.retry.PreferFollower()
+	}
 	return now
 }
 
@@ -69,4 +74,10 @@ func (searches leaderSearches) recordRecovery(route *pb.Route) {
 	if search := searches[route.GetShard().GetId()]; search != nil {
 		search.hasLeader = true
 	}
+}
+
+// isAskingFollower reports whether reserveRetry has sent delayed to a follower.
+func (searches leaderSearches) isAskingFollower(delayed *call) bool {
+	search := searches[delayed.retry.GetRoute().GetShard().GetId()]
+	return search != nil && search.sentCall == delayed && search.asksFollower
 }

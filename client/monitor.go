@@ -202,7 +202,8 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 		if isDue || call.getEndCause(now) != nil {
 			// The failure of a call that was held back, or that a success releases, is out of date. If such
 			// calls went to followers first, none would succeed and release the others until all had had their turn.
-			if (hasRecovered || now-call.attemptTime >= routing.SweepInterval) && monitor.client.isLeaderResponsive(failedRoute, now) {
+			isOutdated := hasRecovered || now-call.attemptTime >= routing.SweepInterval && !monitor.leaderSearches.isAskingFollower(call)
+			if isOutdated && monitor.client.isLeaderResponsive(failedRoute, now) {
 				call.retry.PreferLeader()
 			}
 			call.attemptTime = now

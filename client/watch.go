@@ -21,7 +21,8 @@ import (
 
 const (
 	// A feed waits minWatchTimeout for a connection or a response, because even a stalled one has a response every second.
-	// The first response, a slow link, and a node of release 0.8.0 can need maxWatchTimeout.
+	// The first response and a node of release 0.8.0 can need maxWatchTimeout. A slow link needs longer for a large response,
+	// so the timeout doubles after each stream that has begun, and has then timed out without advancing the feed.
 	minWatchTimeout, maxWatchTimeout       = 2 * time.Second, 6 * time.Second
 	minWatchRetryDelay, maxWatchRetryDelay = 20 * time.Millisecond, time.Second
 )
@@ -136,7 +137,7 @@ func (watch *watch) readStreams(ctx context.Context, expectedClusterID uint64) *
 	startDeadline := client.getTime() + client.options.Timeout
 	for delay := minWatchRetryDelay; ; addresses, delay = addresses[1:], min(2*delay, maxWatchRetryDelay) {
 		if len(addresses) == 0 {
-			addresses, watch.timeout = client.listRouteAddresses(), maxWatchTimeout
+			addresses, watch.timeout = client.listRouteAddresses(), max(watch.timeout, maxWatchTimeout)
 		}
 		client.sortResponsiveFirst(addresses)
 		start := watch.request.FromTimestamp
@@ -208,20 +209,22 @@ func (watch *watch) readStream(ctx context.Context, address string) error {
 		return err
 	}
 	defer release()
-	silence := time.AfterFunc(watch.timeout, cancel)
+	silence := time.AfterFunc(min(watch.timeout, maxWatchTimeout), cancel)
 	defer silence.Stop()
 	stream, err := pb.NewFeedClient(channel).Watch(ctx, watch.request, grpc.ForceCodecV2(watchCodec{}))
 	silence.Reset(maxWatchTimeout)
-	timeout := watch.timeout
+	timeout, hasBegun := watch.timeout, false
 	for err == nil {
 		var response *pb.WatchResponse
 		response, err = stream.Recv()
-		silence.Stop()
+		if isTimedOut := !silence.Stop(); isTimedOut && hasBegun {
+			watch.timeout = max(2*timeout, maxWatchTimeout)
+		}
 		if errors.Is(err, io.EOF) || err == nil && !watch.yieldResponse(response) {
 			return nil
 		}
 		if err == nil { // If the feed ends before it advances, it may need a longer timeout.
-			watch.timeout = maxWatchTimeout
+			watch.timeout, hasBegun = max(watch.timeout, maxWatchTimeout), true
 		}
 		silence.Reset(timeout)
 		err = cmp.Or(err, ctx.Err())

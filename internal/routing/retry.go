@@ -66,6 +66,9 @@ func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID
 // PreferLeader lets the next attempt go to the hinted leader, even if the last one failed there.
 func (retry *Retry) PreferLeader() { retry.node = 0 }
 
+// PreferFollower lets the next attempt after a route failure go to another voter, unless the route has changed.
+func (retry *Retry) PreferFollower() { retry.node = identity.NodeID(retry.route.GetLeaderNodeId()) }
+
 // SetRotation selects the voter that SelectNode tries next, modulo the number of replicas.
 func (retry *Retry) SetRotation(rotation uint32) { retry.rotation = rotation }
 
