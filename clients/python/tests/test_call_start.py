@@ -1,26 +1,22 @@
-"""Open bugs. Each test asserts the correct behavior, and fails once its mark is no longer needed."""
+"""A call's timeout, cluster, cutoff and feed start are those of its beginning, however long it then waits."""
 
 import asyncio
+import copy
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
-from typing import TypeVar
+from contextlib import aclosing, closing, suppress
 
 import grpc
 import pytest
+from conftest import Cluster
 from test_successors import SPAN, TIMESTAMP, Node, list_requests
 
 import tidemark
 from tidemark import Client, Span, aio
 from tidemark._retry import Retry
-
-_Test = TypeVar("_Test", bound=Callable[..., None])
-
-
-def expect_failure(name: str, raises: type[BaseException] = AssertionError) -> Callable[[_Test], _Test]:
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{name}.md")
+from tidemark.proto import kv_pb2
 
 
 @pytest.fixture
@@ -36,7 +32,6 @@ def node(monkeypatch: pytest.MonkeyPatch) -> Iterator[Node]:
     server.stop(None).wait()
 
 
-@expect_failure("aio-timeout-doubles")
 def test_timeout_includes_the_wait_for_a_thread(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
     timeout, wait_seconds = 60, 1
     deadlines: list[float] = []
@@ -59,7 +54,6 @@ def test_timeout_includes_the_wait_for_a_thread(node: Node, monkeypatch: pytest.
     assert min(deadlines) < start_time + timeout + wait_seconds
 
 
-@expect_failure("aio-queued-call-reaches-successor")
 def test_queued_call_sends_nothing_to_the_successor(node: Node) -> None:
     is_queued = threading.Event()
 
@@ -82,7 +76,6 @@ def test_queued_call_sends_nothing_to_the_successor(node: Node) -> None:
     assert list_requests([node], 8) == []
 
 
-@expect_failure("purge-burst-cutoff-timeouts", tidemark.CutoffTimeoutError)
 def test_cutoff_does_not_wait_for_the_write_of_another_purge(node: Node) -> None:
     cutoff_timeout = 1.0
 
@@ -99,27 +92,72 @@ def test_cutoff_does_not_wait_for_the_write_of_another_purge(node: Node) -> None
     asyncio.run(run_purges())
 
 
-@expect_failure("watch-starts-at-first-iteration")
 def test_feed_starts_at_the_call(client: Client) -> None:
     with closing(client.watch(Span.from_prefix(b"lazy/"))) as events:
         put = client.put(b"lazy/key", b"")
         assert next(events).timestamp < put.commit_timestamp
 
 
-@expect_failure("python-large-batch-cutoff-timeout", tidemark.CutoffTimeoutError)
-def test_cutoff_does_not_wait_for_the_size_check_of_its_batch(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
-    """The size check advances the clock, as a batch of 700,000 puts does with the default cutoff_timeout."""
-    cutoff_timeout, clock_offset = 20.0, 0.0
-    get_monotonic_time = time.monotonic
+@pytest.mark.parametrize("is_read", [False, True])
+def test_asynchronous_feed_starts_before_a_call_that_overtakes_it(
+    cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch, is_read: bool
+) -> None:
+    prefix, is_overtaken, open_feed = b"overtaken/%d/" % is_read, threading.Event(), Client._open_feed
+    monkeypatch.setattr(Client, "_open_feed", lambda *arguments: is_overtaken.wait(60) and open_feed(*arguments))
 
-    def check_size_slowly(_: object) -> None:
+    async def run_test() -> None:
+        async with await aio.connect(cluster.addresses) as db:
+            await db.get(b"overtaken")
+            earlier = await db.put(prefix + b"earlier", b"")
+            async with aclosing(db.watch(Span.from_prefix(prefix))) as events:
+                await db.get(b"another span")
+                if is_read:
+                    await db.scan_page(Span.from_prefix(prefix))
+                    put = client.put(prefix + b"later", b"")
+                else:
+                    put = await db.put(prefix + b"later", b"")
+                is_overtaken.set()
+                assert earlier.commit_timestamp <= (await anext(events)).timestamp < put.commit_timestamp
+
+    asyncio.run(run_test())
+
+
+def test_cutoff_does_not_wait_for_the_copy_of_its_batch(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The copy advances the clock, as that of 700,000 puts does with the default cutoff_timeout."""
+    cutoff_timeout, clock_offset = 20.0, 0.0
+    get_monotonic_time, copy_deeply = time.monotonic, copy.deepcopy
+
+    def copy_slowly(original: object) -> object:
         nonlocal clock_offset
         clock_offset += 1.5 * cutoff_timeout
+        return copy_deeply(original)
 
     monkeypatch.setattr("time.monotonic", lambda: get_monotonic_time() + clock_offset)
-    monkeypatch.setattr("tidemark._client._check_batch_size", check_size_slowly)
-    batch = tidemark.Batch()
-    batch.delete_range(SPAN)
-    batch.put(b"a/1", b"")
+    monkeypatch.setattr("copy.deepcopy", copy_slowly)
     with Client([node.address], timeout=120, cutoff_timeout=cutoff_timeout) as client:
-        assert client.write(batch).cutoff == TIMESTAMP
+        client.write(tidemark.Batch().delete_range(SPAN).put(b"a/1", b""))
+    assert kv_pb2.WriteRequest.FromString(node.calls[-1][2]).cutoff == TIMESTAMP
+
+
+@pytest.mark.parametrize("fault", [None, "denied", "unavailable"])
+def test_purges_share_a_cutoff_and_fail_alone(node: Node, monkeypatch: pytest.MonkeyPatch, fault: str | None) -> None:
+    monkeypatch.setattr("tidemark.aio._MAX_THREAD_COUNT", 16)
+    spans, serve_call = [Span.from_prefix(b"%03d" % index) for index in range(64)], node.serve_call
+
+    def refuse_one_span(path: str, request: bytes, context: grpc.ServicerContext) -> bytes:
+        if (
+            fault
+            and path.endswith("GetTimestamp")
+            and b"017" in [span.start for span in kv_pb2.GetTimestampRequest.FromString(request).spans]
+        ):
+            context.abort(grpc.StatusCode.PERMISSION_DENIED if fault == "denied" else grpc.StatusCode.UNAVAILABLE, fault)
+        return serve_call(path, request, context)
+
+    async def run_purges() -> list[object]:
+        async with await aio.connect([node.address], timeout=60, cutoff_timeout=8 if fault == "unavailable" else 60) as client:
+            return await asyncio.gather(*map(client.delete_range, spans), return_exceptions=True)
+
+    monkeypatch.setattr(node, "serve_call", refuse_one_span)
+    errors = {index: type(result) for index, result in enumerate(asyncio.run(run_purges())) if isinstance(result, Exception)}
+    assert errors == {None: {}, "denied": {17: tidemark.PermissionDeniedError}, "unavailable": {17: tidemark.CutoffTimeoutError}}[fault]
+    assert [method for _, method, _ in node.calls].count("GetTimestamp") <= (14 if fault else 1)

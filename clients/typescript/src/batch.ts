@@ -16,7 +16,9 @@ export interface TimestampOffsets {
 
 /** Puts, deletes and adds on any shards, applied atomically. A key may appear once. Every method copies its arguments. */
 export class Batch {
-  private readonly mutations: kv.DeepPartial<kv.Mutation>[] = [];
+  private readonly mutations: kv.Mutation[] = [];
+  /** As a node counts the operations against its limit. */
+  private byteCount = 0;
   private readonly rangeDeletes: kv.Span[] = [];
   private readonly preconditions: Partial<kv.Precondition>[] = [];
   private cutoff = 0n;
@@ -24,7 +26,7 @@ export class Batch {
 
   /** Stores value under key. The put survives the batch's own range deletes. */
   put(key: Key, value: Uint8Array): this {
-    this.mutations.push(encodePut(key, value));
+    this.addMutation(encodePut(key, value));
     return this;
   }
 
@@ -44,7 +46,7 @@ export class Batch {
     const put = encodePut(key as Key, value);
     const keyTimestampOffset = checkOffset("keyOffset", offsets.keyOffset, put.key);
     const valueTimestampOffset = checkOffset("valueOffset", offsets.valueOffset, put.value);
-    this.mutations.push({ ...put, computation: { keyTimestampOffset, valueTimestampOffset } });
+    this.addMutation({ ...put, computation: { keyTimestampOffset, valueTimestampOffset } });
     return this;
   }
 
@@ -53,19 +55,21 @@ export class Batch {
     if (typeof delta === "bigint" ? BigInt.asIntN(64, delta) !== delta : !Number.isSafeInteger(delta)) {
       throw describeMismatch("delta", delta, "a safe integer, or a bigint in [-2**63, 2**63)");
     }
-    this.mutations.push({ key: encodeKey("key", key), computation: { add: BigInt(delta) } });
+    this.addMutation({ key: encodeKey("key", key), computation: { add: BigInt(delta) } });
     return this;
   }
 
   /** Removes key. */
   delete(key: Key): this {
-    this.mutations.push({ key: encodeKey("key", key), delete: true });
+    this.addMutation({ key: encodeKey("key", key), delete: true });
     return this;
   }
 
   /** Removes the versions in span at or below the batch's cutoff. */
   deleteRange(span: Span): this {
-    this.rangeDeletes.push(encodeSpan(span));
+    const encoded = encodeSpan(span);
+    this.rangeDeletes.push(encoded);
+    this.byteCount += encoded.start.length + encoded.end.length + OPERATION_BYTES;
     return this;
   }
 
@@ -107,26 +111,23 @@ export class Batch {
     return this.setPurgeOptions({ seal: true });
   }
 
-  /** @internal Returns a request that later changes of the batch do not affect. */
+  /** @internal Returns a request that later changes of the batch do not affect. The time that it takes counts towards cutoffTimeoutMs. */
   createRequest(): kv.WriteRequest {
-    const { mutations, rangeDeletes, preconditions, cutoff, purge } = this;
-    const byteCount =
-      mutations.reduce((sum, { key, value }) => sum + (key?.length ?? 0) + (value?.length ?? 0) + OPERATION_BYTES, 0) +
-      rangeDeletes.reduce((sum, { start, end }) => sum + start.length + end.length + OPERATION_BYTES, 0);
+    const { mutations, rangeDeletes, preconditions, cutoff, purge, byteCount } = this;
     if (byteCount === 0) {
       throw createArgumentError("batch has no operations");
     }
     checkSize("batch", byteCount, MAX_BATCH_BYTES);
     // Every cluster version has the field for a single precondition.
     const precondition = preconditions.length === 1 ? preconditions[0] : undefined;
-    return kv.WriteRequest.create({
-      mutations,
-      rangeDeletes,
-      cutoff,
-      purge,
-      precondition,
-      preconditions: precondition ? [] : preconditions,
-    });
+    const request = kv.WriteRequest.create({ cutoff, purge, precondition, preconditions: precondition ? [] : preconditions });
+    return { ...request, mutations: mutations.slice(), rangeDeletes: rangeDeletes.slice() };
+  }
+
+  private addMutation(fields: kv.DeepPartial<kv.Mutation>): void {
+    const mutation = kv.Mutation.create(fields);
+    this.mutations.push(mutation);
+    this.byteCount += mutation.key.length + mutation.value.length + OPERATION_BYTES;
   }
 
   private setPurgeOptions(options: Partial<kv.PurgeOptions>): this {

@@ -1,4 +1,5 @@
 import { TidemarkError } from "./errors";
+import type { FeedStart } from "./feed-start";
 
 /** The IDs of a cluster's predecessors, oldest first, and then its own. Each recovery founds a successor. */
 export type Ancestry = readonly bigint[];
@@ -26,6 +27,8 @@ export class Binding {
   highestTimestamp = 0n;
   /** A node has reported a cluster version with timestamp keys, adds and several preconditions. */
   hasExtendedWrites = false;
+  /** Of the feeds that are not yet iterated. A call keeps the array that it began with, so a change replaces it. */
+  feedStarts: readonly WeakRef<FeedStart>[] = [];
 
   constructor(readonly ancestry: Ancestry) {
     this.clusterId = getClusterId(ancestry);

@@ -12,7 +12,7 @@ import { Batch } from "./batch";
 import { Connection } from "./connection";
 import { type Counter, parseCounter } from "./counter";
 import { createArgumentError, TidemarkError } from "./errors";
-import { type FeedEvent, readEvents, type WatchOptions } from "./feed";
+import { type FeedEvent, readEvents, startEvents, type WatchOptions } from "./feed";
 import { Holds } from "./holds";
 import { methods } from "./methods";
 import { Receipts } from "./receipts";
@@ -232,7 +232,8 @@ export class Client {
     }
     const fromTimestamp = encodeOptionalTimestamp("fromTimestamp", options.fromTimestamp);
     const untilTimestamp = encodeOptionalTimestamp("untilTimestamp", options.untilTimestamp);
-    return readEvents(this.connection, binding, { span: encodeSpan(span), fromTimestamp, untilTimestamp, clusterId }, signal);
+    const request = { span: encodeSpan(span), fromTimestamp, untilTimestamp, clusterId };
+    return (fromTimestamp ? readEvents : startEvents)(this.connection, binding, request, signal);
   }
 
   /** Divides span into at most count subspans of similar load, for one feed each. */

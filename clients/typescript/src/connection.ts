@@ -1,6 +1,7 @@
 import { randomInt } from "node:crypto";
 
 import { type Ancestry, Binding, getClusterId, selectLatest } from "./binding";
+import { CutoffBatcher } from "./cutoff-batcher";
 import { Endpoint } from "./endpoint";
 import { createArgumentError, hasErrorCode, TidemarkError } from "./errors";
 import * as kv from "./generated/api/tidemarkpb/kv";
@@ -34,6 +35,7 @@ export class Connection {
   binding: Binding;
   private readonly endpoints: Endpoint[];
   private preferredEndpoint: Endpoint;
+  private readonly cutoffs: CutoffBatcher;
 
   constructor(
     addresses: readonly string[],
@@ -45,6 +47,7 @@ export class Connection {
     this.binding = new Binding([clusterId]);
     this.endpoints = addresses.map((address) => new Endpoint(address, credentials));
     this.preferredEndpoint = this.endpoints[randomInt(addresses.length)] as Endpoint;
+    this.cutoffs = new CutoffBatcher(this.hedgeCutoff.bind(this), cutoffTimeoutMs);
   }
 
   close(): void {
@@ -78,7 +81,11 @@ export class Connection {
   }
 
   /** Returns a cutoff that arrived within cutoffTimeoutMs of startTime. A later one would cover the writes sent meanwhile. */
-  async fetchCutoff(spans: kv.Span[], startTime: number, binding: Binding): Promise<bigint> {
+  fetchCutoff(spans: kv.Span[], startTime: number, binding: Binding): Promise<bigint> {
+    return this.cutoffs.requestCutoff(spans, startTime, binding);
+  }
+
+  private async hedgeCutoff(spans: kv.Span[], startTime: number, binding: Binding): Promise<bigint> {
     const timeoutMs = this.cutoffTimeoutMs;
     const deadline = startTime + timeoutMs;
     const request = { spans, cutoffTimeoutNanoseconds: BigInt(Math.ceil(timeoutMs * 1e6)) };
@@ -128,6 +135,7 @@ export class Connection {
   async callMethod<Request, Response>(method: Method<Request, Response>, request: Request, retry: Retry): Promise<Response | Failure> {
     const encoded = encodeMessage(method.requestType, request);
     const { binding } = retry;
+    const { feedStarts } = binding;
     // A timeout does not tell a slow call from a silent endpoint. So one overdue attempt stays open beside the later ones.
     let overdue: Attempt<Response> | undefined;
     let unknownMethodCount = 0;
@@ -147,6 +155,9 @@ export class Connection {
         if (outcome !== undefined && !(outcome instanceof Failure)) {
           if (binding.endCause?.code !== "CLOSED") {
             binding.checkCurrent();
+          }
+          for (const feedStart of feedStarts) {
+            feedStart.deref()?.observeCall(method.path, request, outcome);
           }
           return outcome;
         }

@@ -4,15 +4,18 @@ import { BinaryReader } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
 
 import { describeMismatch, viewBytes } from "./arguments";
+import { AttemptQueue } from "./attempt-queue";
 import * as kv from "./generated/api/tidemarkpb/kv";
-import { MAX_MESSAGE_BYTES, type Method, methods } from "./methods";
+import { type Method, methods } from "./methods";
 import { MAX_STREAM_REQUEST_BYTES, RequestStream, STREAM_OPERATIONS } from "./request-stream";
 import { type Attempt, Failure, type FailureCode } from "./retry";
 import { type Credentials, createChannelCredentials } from "./tls";
 
 const RECONNECT_MS = 1000;
+/** Both are below the 4,096 streams that a node accepts on one connection. Node.js needs quadratic time to cancel calls beyond those. */
+const [MAX_UNARY_CALL_COUNT, MAX_CHANNEL_FEED_COUNT] = [1024, 2048];
 const CHANNEL_OPTIONS: grpc.ChannelOptions = {
-  "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
+  "grpc.max_receive_message_length": -1,
   "grpc.enable_retries": 0,
   "grpc.enable_http_proxy": 0,
   "grpc.enable_channelz": 0,
@@ -48,6 +51,12 @@ export class Endpoint {
   /** Closing the channel does not end its calls. */
   private readonly activeCalls = new Set<{ cancel(): void }>();
   private stream: RequestStream | undefined;
+  /** Of the calls that the stream would carry if it were open. */
+  private readonly unaryCalls = new AttemptQueue(MAX_UNARY_CALL_COUNT);
+  /** Streams of responses last, so they have their own channels. */
+  private readonly feedChannels: { channel: grpc.Client; feedCount: number }[] = [];
+  private readonly createChannel: () => grpc.Client;
+  private isClosed = false;
 
   constructor(
     readonly address: string,
@@ -61,7 +70,8 @@ export class Endpoint {
     // TLS permits no IP address as a server name. The certificate is still checked against host.
     const serverName = credentials !== undefined && isIP(host) ? { "grpc.ssl_target_name_override": "node" } : {};
     const security = credentials === undefined ? grpc.credentials.createInsecure() : createChannelCredentials(credentials, host);
-    this.channel = new grpc.Client(`dns:${address}`, security, { ...CHANNEL_OPTIONS, ...serverName });
+    this.createChannel = () => new grpc.Client(`dns:${address}`, security, { ...CHANNEL_OPTIONS, ...serverName });
+    this.channel = this.createChannel();
   }
 
   get isConnected(): boolean {
@@ -69,17 +79,33 @@ export class Endpoint {
   }
 
   close(): void {
+    this.isClosed = true;
     for (const call of this.activeCalls) {
       call.cancel();
     }
-    this.channel.close();
+    for (const { channel } of [{ channel: this.channel }, ...this.feedChannels]) {
+      channel.close();
+    }
   }
 
   startAttempt<Request, Response>(method: Method<Request, Response>, request: Uint8Array, clusterId: bigint): Attempt<Response> {
     const operation = request.length <= MAX_STREAM_REQUEST_BYTES ? STREAM_OPERATIONS.get(method.path) : undefined;
-    const stream = operation && this.openRequestStream(clusterId);
-    if (operation && stream?.state === "open") {
-      return stream.startAttempt(operation, request);
+    if (!operation) {
+      return this.startUnaryAttempt(method, request, clusterId);
+    }
+    const stream = this.openRequestStream(clusterId);
+    const startAttempt = (): Attempt<Response> =>
+      stream.state === "open" ? stream.startAttempt(operation, request) : this.startUnaryAttempt(method, request, clusterId);
+    return stream.state === "open" ? startAttempt() : this.unaryCalls.addAttempt(startAttempt);
+  }
+
+  private startUnaryAttempt<Request, Response>(
+    method: Method<Request, Response>,
+    request: Uint8Array,
+    clusterId: bigint,
+  ): Attempt<Response> {
+    if (this.isClosed) {
+      return { outcome: Promise.resolve(new Failure("UNAVAILABLE", "the client is closed")), cancel: () => {} };
     }
     let call: grpc.ClientUnaryCall;
     const outcome = new Promise<Response | Failure>((resolve) => {
@@ -105,14 +131,20 @@ export class Endpoint {
     request: Uint8Array,
     clusterId: bigint,
   ): ResponseStream<Response> {
-    const call = this.channel.makeServerStreamRequest(
+    let shared = this.feedChannels.find(({ feedCount }) => feedCount < MAX_CHANNEL_FEED_COUNT);
+    if (!shared) {
+      shared = { channel: this.createChannel(), feedCount: 0 };
+      this.feedChannels.push(shared);
+    }
+    const call = shared.channel.makeServerStreamRequest(
       method.path,
       viewRequest,
       method.responseType.decode,
       request,
       createMetadata(clusterId),
     );
-    const status = this.trackCall(call);
+    shared.feedCount++;
+    const status = this.trackCall(call).finally(() => shared.feedCount--);
     const responses: AsyncIterator<Response> = call[Symbol.asyncIterator]();
     const readResponse = async (): Promise<Response | Failure | undefined> => {
       const next = await responses.next().catch(() => undefined); // status has the error.

@@ -2,12 +2,17 @@ import type { Timestamp } from "./arguments";
 import type { Binding } from "./binding";
 import type { Connection } from "./connection";
 import { TidemarkError } from "./errors";
+import { FeedStart } from "./feed-start";
 import type * as feed from "./generated/api/tidemarkpb/feed";
+import type * as kv from "./generated/api/tidemarkpb/kv";
 import { methods } from "./methods";
 import { Failure, Retry } from "./retry";
 import { decodeSpan, type Span } from "./span";
 
-/** Even a stalled feed has a response every three seconds. */
+/**
+ * Even a stalled feed has a response every three seconds. A slow link needs longer for a large one, so this doubles after each stream
+ * that has begun, and has then timed out without advancing the feed.
+ */
 const SILENCE_MS = 6000;
 
 /** An event of a feed. The timestamp of a change is its commit. */
@@ -21,7 +26,10 @@ export type FeedEvent =
   | { type: "resolved"; timestamp: bigint; clusterId: bigint };
 
 export interface WatchOptions {
-  /** The feed has the changes above this timestamp. The default is now. */
+  /**
+   * The feed has the changes above this timestamp. The default is requested at the call, and precedes this client's later reads and
+   * writes of the span that end before the first iteration.
+   */
   fromTimestamp?: Timestamp | undefined;
   /** The feed ends once it has resolved this timestamp. */
   untilTimestamp?: Timestamp | undefined;
@@ -50,9 +58,11 @@ export async function* readEvents(
 ): AsyncGenerator<FeedEvent, void> {
   let retry = new Retry(connection.timeoutMs, binding);
   let mismatchDeadline = Infinity;
-  for (let resolvedTimestamp = 0n; ;) {
+  for (let resolvedTimestamp = 0n, silenceMs = SILENCE_MS; ;) {
+    const start = resolvedTimestamp;
     let failure: Failure | undefined;
-    for await (const response of connection.readStream(methods.watch, request, SILENCE_MS, binding, signal)) {
+    let responseTime = Infinity;
+    for await (const response of connection.readStream(methods.watch, request, silenceMs, binding, signal)) {
       if (response instanceof Failure) {
         failure = response;
         break;
@@ -68,9 +78,15 @@ export async function* readEvents(
         retry = new Retry(Infinity, binding);
         yield { type: "resolved", timestamp: resolvedTimestamp, clusterId: response.clusterId };
       }
+      responseTime = performance.now();
     }
     if (!failure) {
       return;
+    }
+    if (resolvedTimestamp !== start) {
+      silenceMs = SILENCE_MS;
+    } else if (performance.now() - responseTime >= 0.9 * silenceMs) {
+      silenceMs *= 2;
     }
     if (failure.isClusterMismatch) {
       mismatchDeadline = Math.min(mismatchDeadline, performance.now() + connection.timeoutMs);
@@ -82,4 +98,28 @@ export async function* readEvents(
     }
     await retry.waitAfterFailure(failure);
   }
+}
+
+/** Is readEvents, but fixes the default start now. No stream stays open for it, because the feed may never be read. */
+export function startEvents(
+  connection: Connection,
+  binding: Binding,
+  request: feed.WatchRequest,
+  signal: AbortSignal | undefined,
+): AsyncGenerator<FeedEvent, void> {
+  const start = new FeedStart(request.span as kv.Span);
+  const listOthers = (): WeakRef<FeedStart>[] => binding.feedStarts.filter((other) => (other.deref() ?? start) !== start);
+  binding.feedStarts = [...listOthers(), new WeakRef(start)];
+  const probe = readEvents(connection, binding, { ...request }, signal);
+  const firstEvent = probe.next().finally(() => probe.return());
+  firstEvent.catch(() => {}); // The first iteration throws it.
+  return (async function* () {
+    try {
+      const timestamp = (await firstEvent).value?.timestamp ?? 0n;
+      request.fromTimestamp = timestamp < start.timestamp ? timestamp : start.timestamp;
+    } finally {
+      binding.feedStarts = listOthers();
+    }
+    yield* readEvents(connection, binding, request, signal);
+  })();
 }

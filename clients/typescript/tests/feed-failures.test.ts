@@ -29,3 +29,22 @@ void test("a feed ends once only another cluster answers", async () => {
   await events.next();
   await assert.rejects(events.next(), { code: "CLUSTER_REPLACED" });
 });
+
+void test("a feed waits longer for a response that has timed out", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const timeouts: number[] = [];
+  function* readStream(_method: unknown, _request: unknown, silenceMs: number): Generator<feed.WatchResponse | Failure> {
+    const streamCount = timeouts.push(silenceMs);
+    yield feed.WatchResponse.create({ resolvedTimestamp: TIMESTAMP + (streamCount < 4 ? 0n : 1n) });
+    now += silenceMs;
+    if (streamCount < 5) {
+      yield new Failure("OUTCOME_UNKNOWN", "cancelled");
+    }
+  }
+  const connection = { timeoutMs: 50, readStream } as unknown as Connection;
+  for await (const event of readEvents(connection, new Binding([7n]), feed.WatchRequest.create(), undefined)) {
+    assert.equal(event.type, "resolved");
+  }
+  assert.deepEqual(timeouts, [6000, 6000, 12_000, 24_000, 6000]);
+});

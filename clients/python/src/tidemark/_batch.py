@@ -13,6 +13,7 @@ from tidemark.proto import kv_pb2
 # The start of 2020, which earlier clients send for every earlier time too.
 _AMBIGUOUS_CUTOFF = 1_577_836_800 * 10**9
 _MAX_PRECONDITION_COUNT = 100
+_MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 TIMESTAMP_PLACEHOLDER = b"\xff" * 8
 """The bytes of a value that become its big-endian commit timestamp."""
 
@@ -23,12 +24,14 @@ class Batch:
     def __init__(self) -> None:
         self._request = kv_pb2.WriteRequest()
         self._has_computation = False
+        # As a node counts the operations against its limit.
+        self._byte_count = 0
 
     def put(self, key: Key, value: bytes, *, timestamp_offset: int | None = None) -> Self:
         """Store value under key. The put survives the batch's own range deletes. timestamp_offset is that of a TIMESTAMP_PLACEHOLDER."""
         check_type("value", value, bytes)
         computation = None if timestamp_offset is None else _create_computation(value, timestamp_offset)
-        self._request.mutations.add(key=encode_key("key", key), value=value, computation=computation)
+        self._add_mutation(encode_key("key", key), value, computation)
         self._has_computation |= computation is not None
         return self
 
@@ -43,7 +46,7 @@ class Batch:
         computation.key_timestamp_offset = len(key) - len(TIMESTAMP_PLACEHOLDER)
         if suffix not in (b"", ()):
             key += encode_key("suffix", suffix)
-        self._request.mutations.add(key=key, value=value, computation=computation)
+        self._add_mutation(key, value, computation)
         self._has_computation = True
         return self
 
@@ -51,18 +54,19 @@ class Batch:
         """Add delta to the counter at key, exactly once. An overflow, or a value that is no counter, raises PreconditionFailedError."""
         if isinstance(delta, bool) or not -(2**63) <= check_type("delta", delta, int) < 2**63:
             raise InvalidArgumentError(f"delta is {delta!r}, expected an integer in [-2**63, 2**63)")
-        self._request.mutations.add(key=encode_key("key", key), computation=kv_pb2.Computation(add=delta))
+        self._add_mutation(encode_key("key", key), computation=kv_pb2.Computation(add=delta))
         self._has_computation = True
         return self
 
     def delete(self, key: Key) -> Self:
         """Remove key."""
-        self._request.mutations.add(key=encode_key("key", key), delete=True)
+        self._add_mutation(encode_key("key", key), is_delete=True)
         return self
 
     def delete_range(self, span: Span) -> Self:
         """Remove the versions in span at or below the batch's cutoff."""
-        self._request.range_deletes.append(encode_span(span))
+        self._request.range_deletes.append(encoded := encode_span(span))
+        self._byte_count += len(encoded.start) + len(encoded.end) + _OPERATION_BYTES
         return self
 
     def set_cutoff(self, cutoff: int | datetime) -> Self:
@@ -101,6 +105,20 @@ class Batch:
     def require_absent(self, key: Key) -> Self:
         """Apply the batch only if key has no visible version."""
         return self._add_precondition(kv_pb2.Precondition(key=encode_key("key", key), if_absent=True))
+
+    def _add_mutation(self, key: bytes, value: bytes = b"", computation: kv_pb2.Computation | None = None, is_delete: bool = False) -> None:
+        self._request.mutations.add(key=key, value=value, computation=computation, delete=is_delete)
+        self._byte_count += len(key) + len(value) + _OPERATION_BYTES
+
+    def _check_size(self) -> None:
+        """Refuse a batch that gRPC would reject at the transport, which cannot be told from a lost response."""
+        if self._byte_count == 0:
+            raise InvalidArgumentError("batch has no operations")
+        if self._byte_count > _MAX_BATCH_BYTES:
+            raise InvalidArgumentError(f"batch has {self._byte_count} bytes, above the limit of {_MAX_BATCH_BYTES}")
+
+    def _needs_default_cutoff(self) -> bool:
+        return bool(self._request.range_deletes) and not self._request.cutoff and not self._request.purge.seal
 
     def _add_precondition(self, precondition: kv_pb2.Precondition) -> Self:
         request = self._request

@@ -32,7 +32,7 @@ from tidemark._errors import (
     TidemarkError,
     UnavailableError,
 )
-from tidemark._feed import Event, flatten_events, read_events
+from tidemark._feed import Event, flatten_events, read_events, start_events
 from tidemark._retention import RetentionPolicy, create_retention_request, decode_policy, encode_keep
 from tidemark._retry import AttemptError, HoldChange, Retry, Sequencer, SpanChange
 from tidemark._seals import Seal, join_seals
@@ -57,7 +57,6 @@ from tidemark._types import (
 )
 from tidemark.proto import feed_pb2, kv_pb2, purges_pb2, retention_pb2
 
-_MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
 _EXTENDED_WRITES_VERSION = _RETENTION_VERSION = 3
 _MAX_PAGE_BYTES = 1 << 20
@@ -91,6 +90,9 @@ class Client:
         self._timeout = check_seconds("timeout", timeout, 600)
         self._cutoff_timeout = min(check_seconds("cutoff_timeout", cutoff_timeout, 60), timeout)
         self._sequencer = Sequencer()
+        # Only a result of _bind_call has these. _queue_time is when the next request began to wait for a thread.
+        self._call_binding: Binding | None = None
+        self._queue_time: float | None = None
         self._connection = Connection(
             [check_text("endpoint", endpoint) for endpoint in endpoints],
             credentials,
@@ -116,6 +118,19 @@ class Client:
     def cluster_id(self) -> int:
         """The cluster to which new calls are bound. It changes when the client follows a successor."""
         return self._connection.binding.cluster_id
+
+    def _bind_call(self) -> Self:
+        """Return a client for one call, which belongs to the current cluster however late it runs."""
+        bound = copy.copy(self)
+        bound._call_binding = self._connection.binding
+        return bound
+
+    def _get_binding(self) -> Binding:
+        return self._call_binding or self._connection.binding
+
+    def _create_retry(self, binding: Binding | None = None) -> Retry:
+        queue_time, self._queue_time = self._queue_time, None
+        return Retry(self._timeout - (0 if queue_time is None else time.monotonic() - queue_time), binding or self._get_binding())
 
     def put(self, key: Key, value: bytes) -> WriteResult:
         """Store value under key."""
@@ -143,16 +158,21 @@ class Client:
         """Apply batch atomically and at most once. All attempts have the same cutoff."""
         return self._write_batch(batch, time.monotonic())
 
-    def _write_batch(self, batch: Batch, start_time: float) -> WriteResult:
-        """start_time is the time.monotonic at which the caller's call began."""
-        retry = Retry(self._timeout, self._connection.binding)
+    def _write_batch(self, batch: Batch, start_time: float, cutoff: int | TidemarkError | None = None) -> WriteResult:
+        """start_time is the time.monotonic at which the caller's call began. cutoff is the outcome of fetching the default one."""
+        retry = self._create_retry()
         self._connection.check_open()
-        request = copy.deepcopy(check_type("batch", batch, Batch)._request)
-        _check_batch_size(request)
+        check_type("batch", batch, Batch)._check_size()
+        if cutoff is None and batch._needs_default_cutoff():  # The copy of a large batch would use up cutoff_timeout.
+            try:
+                cutoff = self._connection.fetch_cutoff(batch._request.range_deletes, start_time, self._cutoff_timeout, retry.binding)
+            except TidemarkError as failure:
+                cutoff = failure
+        request = copy.deepcopy(batch._request)
         claimed_cutoff: int | None = None
         try:
-            if request.range_deletes and not request.cutoff and not request.purge.seal:
-                self._set_default_cutoff(request, start_time, retry.binding)
+            if cutoff is not None:
+                _set_default_cutoff(request, cutoff)
             if batch._has_computation or request.preconditions:
                 self._connection.check_cluster_version("commit timestamps, adds and several preconditions", _EXTENDED_WRITES_VERSION, retry)
             if request.purge.name:
@@ -193,24 +213,12 @@ class Client:
             return True
         return False
 
-    def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float, binding: Binding) -> None:
-        if request.purge.name:
-            request.purge.requires_claim, request.purge.cutoff_argument = True, "default"
-        try:
-            request.cutoff = self._connection.fetch_cutoff(request.range_deletes, start_time, self._cutoff_timeout, binding)
-        except CutoffTimeoutError:
-            # A rerun of a named write needs no cutoff, because it has that of the first run.
-            if not request.purge.requires_claim:
-                raise
-
     def get_timestamp(self, *spans: Span) -> int:
         """Return a cutoff at or above every write acknowledged in spans, or raise CutoffTimeoutError."""
         return self._fetch_cutoff(spans, time.monotonic())
 
     def _fetch_cutoff(self, spans: Iterable[Span], start_time: float) -> int:
-        return self._connection.fetch_cutoff(
-            [encode_span(span) for span in spans], start_time, self._cutoff_timeout, self._connection.binding
-        )
+        return self._connection.fetch_cutoff([encode_span(span) for span in spans], start_time, self._cutoff_timeout, self._get_binding())
 
     def get(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Row | None:
         """Return the row of key, or None if it is absent. By default the read sees every write acknowledged earlier."""
@@ -246,7 +254,7 @@ class Client:
         request = kv_pb2.ScanRequest(
             span=encode_span(span), count_only=True, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp)
         )
-        row_count, binding = 0, self._connection.binding
+        row_count, binding = 0, self._get_binding()
         while True:
             response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse, binding)
             row_count += response.row_count
@@ -275,7 +283,7 @@ class Client:
         With strict, a latest read of several shards returns the rows of one instant, and times out if they keep changing.
         """
         return self._scan_page(
-            self._connection.binding, span, limit=limit, reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
+            self._get_binding(), span, limit=limit, reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp, strict=strict
         )
 
     def _scan_page(
@@ -329,7 +337,7 @@ class Client:
         self, span: Span, limit: int | None, reverse: bool, keys_only: bool, read_timestamp: int | datetime | None, strict: bool
     ) -> Iterator[list[Row]]:
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
-        binding = self._connection.binding
+        binding = self._get_binding()
         while True:
             page = self._scan_page(
                 binding,
@@ -354,17 +362,18 @@ class Client:
         until_timestamp: int | datetime | None = None,
         cluster_id: int | None = None,
     ) -> Generator[Event, None, None]:
-        """Yield the changes of span above from_timestamp, by default now. The first event resolves that timestamp.
+        """Yield the changes of span above from_timestamp, by default now, for which this waits. The first event resolves it.
 
         The feed outlasts outages, and may then repeat the events above the last resolved timestamp.
         After BelowGCThresholdError or ClusterReplacedError, discard the copy. cluster_id is that of the event which resolved the start.
         """
-        return flatten_events(self._open_feed(span, from_timestamp, until_timestamp, cluster_id))
+        events = flatten_events(self._open_feed(span, from_timestamp, until_timestamp, cluster_id))
+        return start_events(events) if from_timestamp is None else events
 
     def _open_feed(
         self, span: Span, from_timestamp: int | datetime | None, until_timestamp: int | datetime | None, cluster_id: int | None
     ) -> Generator[list[Event], None, None]:
-        binding = self._connection.binding
+        binding = self._get_binding()
         if cluster_id not in (None, binding.cluster_id):
             raise ClusterReplacedError(f"the feed began on cluster {cluster_id}, and this is cluster {binding.cluster_id}")
         request = feed_pb2.WatchRequest(
@@ -400,7 +409,7 @@ class Client:
             wait_for_receipts=True,
             reads_ledger_state=True,
         )
-        binding = self._connection.binding
+        binding = self._get_binding()
         while True:
             response = self._read_message("Purges/ListPurges", request, purges_pb2.ListPurgesResponse, binding)
             yield from response.purges
@@ -419,7 +428,7 @@ class Client:
         """The result returns the receipt if the purge is erased, or else the seconds until the next poll."""
         request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id), reads_ledger_state=True)
         deadline = time.monotonic() + check_seconds("timeout", timeout, math.inf)
-        binding = self._connection.binding
+        binding = self._get_binding()
 
         def poll_receipt() -> purges_pb2.Purge | float:
             if (remaining := deadline - time.monotonic()) <= 0:
@@ -481,7 +490,7 @@ class Client:
 
     def list_retention(self, span: Span) -> list[RetentionPolicy]:
         """Return the policies that overlap span, by start key and the outer one first."""
-        request, binding = retention_pb2.ListRetentionRequest(span=encode_span(span)), self._connection.binding
+        request, binding = retention_pb2.ListRetentionRequest(span=encode_span(span)), self._get_binding()
         policies: list[RetentionPolicy] = []
         while True:
             page = self._read_message("Retention/ListRetention", request, retention_pb2.ListRetentionResponse, binding)
@@ -518,7 +527,7 @@ class Client:
 
     def _read_seal_pages(self, span: Span) -> Iterator[purges_pb2.ListSealsResponse]:
         request = purges_pb2.ListSealsRequest(span=encode_span(span))
-        binding = self._connection.binding
+        binding = self._get_binding()
         while True:
             page = self._read_message("Purges/ListSeals", request, purges_pb2.ListSealsResponse, binding)
             yield page
@@ -527,22 +536,22 @@ class Client:
             request.span.CopyFrom(page.remaining_span)
 
     def _apply_change(self, method: str, request: SpanChange | HoldChange, response_type: type[Response]) -> Response:
-        return apply_change(self._connection, method, request, response_type, Retry(self._timeout, self._connection.binding))
+        return apply_change(self._connection, method, request, response_type, self._create_retry())
 
     def _read_message(self, method: str, request: Message, response_type: type[Response], binding: Binding | None = None) -> Response:
         """binding is that of the earlier requests of the same call."""
-        return self._connection.call_method(method, request, response_type, Retry(self._timeout, binding or self._connection.binding))
+        return self._connection.call_method(method, request, response_type, self._create_retry(binding))
+
+
+def _set_default_cutoff(request: kv_pb2.WriteRequest, cutoff: int | TidemarkError) -> None:
+    if request.purge.name:
+        request.purge.requires_claim, request.purge.cutoff_argument = True, "default"
+    if isinstance(cutoff, int):
+        request.cutoff = cutoff
+    # A rerun of a named write needs no cutoff, because it has that of the first run.
+    elif not (request.purge.name and isinstance(cutoff, CutoffTimeoutError)):
+        raise cutoff
 
 
 def _encode_optional_timestamp(parameter: str, value: int | datetime | None) -> int:
     return 0 if value is None else encode_timestamp(parameter, value)
-
-
-def _check_batch_size(request: kv_pb2.WriteRequest) -> None:
-    """Refuse a batch that gRPC would reject at the transport, which cannot be told from a lost response."""
-    byte_count = sum(len(mutation.key) + len(mutation.value) + _OPERATION_BYTES for mutation in request.mutations)
-    byte_count += sum(len(span.start) + len(span.end) + _OPERATION_BYTES for span in request.range_deletes)
-    if byte_count == 0:
-        raise InvalidArgumentError("batch has no operations")
-    if byte_count > _MAX_BATCH_BYTES:
-        raise InvalidArgumentError(f"batch has {byte_count} bytes, above the limit of {_MAX_BATCH_BYTES}")

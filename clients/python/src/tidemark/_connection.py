@@ -179,7 +179,7 @@ class Connection:
         if len(encoded) > MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
-        index, timeout_count = self._preferred_index, 0
+        index, timeout_count, feed_starts = self._preferred_index, 0, retry.binding.list_feed_starts()
         while True:
             self.check_open()
             retry.binding.check_current()
@@ -205,6 +205,8 @@ class Connection:
                     self._preferred_index = index
                     result = response_type.FromString(response)
                     retry.binding.observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
+                    for feed_start in feed_starts:
+                        feed_start.observe_call(request, result)
                     return result
                 failure = _decode_failure(endpoint, None)
             if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.
@@ -239,7 +241,7 @@ class Connection:
         binding.check_current()
         endpoint = self._endpoints[index]
         try:
-            call = endpoint.get_streaming_method(method)(request.SerializeToString(), metadata=_make_metadata(binding.cluster_id))
+            call = endpoint.open_stream(method, request.SerializeToString(), _make_metadata(binding.cluster_id))
         except ValueError as error:
             failure = self._describe_unsent_attempt(endpoint, error)
         else:

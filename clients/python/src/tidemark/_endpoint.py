@@ -17,6 +17,8 @@ from tidemark._types import check_text
 
 # The part of a gRPC target before its host:port.
 _TARGET_SCHEME = re.compile(r"^(dns:(//[^/]*/)?|ipv[46]:)")
+# This is below the number of streams that a node accepts on one connection.
+_MAX_CHANNEL_STREAM_COUNT = 2048
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_retries", 0),
@@ -134,20 +136,47 @@ class Endpoint:
         self._lock = threading.Lock()
         self._is_closed = False
         self._channel: grpc.Channel | None = None
+        # Streams of responses last, so they have their own channels. Each has its calls, of which some may have ended.
+        self._stream_channels: list[tuple[grpc.Channel, list[grpc.Call]]] = []
+        self._pinned_credentials: grpc.ChannelCredentials | None = None
         self._certificates: set[str] = set()
         self._check: threading.Thread | None = None
         self._check_failure = "its certificate is not checked yet"
         if credentials is None:
-            self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+            self._channel = self._create_channel()
         self.start_certificate_check()
 
     def get_method(self, method: str) -> grpc.UnaryUnaryMultiCallable:
         """Return the callable of method. It, like this call, raises ValueError if there is no open channel."""
         return self._get_channel().unary_unary(f"/tidemark.v1.{method}")
 
-    def get_streaming_method(self, method: str) -> grpc.UnaryStreamMultiCallable:
-        """Like get_method, for a method with a stream of responses."""
-        return self._get_channel().unary_stream(f"/tidemark.v1.{method}")
+    def open_stream(self, method: str, request: bytes, metadata: list[tuple[str, str]]) -> grpc.Call:
+        """Call a method with a stream of responses. Raise as get_method does."""
+        with self._lock:
+            self._get_channel()
+            if self._is_closed:
+                raise ValueError("the channel is closed")
+            for channel, calls in self._stream_channels:  # noqa: B007
+                if len(calls) == _MAX_CHANNEL_STREAM_COUNT or not (calls and calls[0].is_active()):
+                    calls[:] = [call for call in calls if call.is_active()]
+                if len(calls) < _MAX_CHANNEL_STREAM_COUNT:
+                    break
+            else:
+                channel, calls = self._create_channel(), []
+                self._stream_channels.append((channel, calls))
+            calls.append(channel.unary_stream(f"/tidemark.v1.{method}")(request, metadata=metadata))
+            return calls[-1]
+
+    def _create_channel(self) -> grpc.Channel:
+        if self._credentials is None:
+            return grpc.insecure_channel(self.address, _CHANNEL_OPTIONS)
+        return grpc.secure_channel(self.address, self._pinned_credentials, _CHANNEL_OPTIONS)
+
+    def _close_stream_channels(self) -> None:
+        with self._lock:
+            closed, self._stream_channels = self._stream_channels, []
+        for channel, _ in closed:
+            channel.close()
 
     def _get_channel(self) -> grpc.Channel:
         if (channel := self._channel) is None:
@@ -175,14 +204,17 @@ class Endpoint:
             if self._is_closed or certificate in self._certificates:
                 return
             self._certificates.add(certificate)  # The address of a load balancer leads to several.
-            pinned = grpc.ssl_channel_credentials("".join(self._certificates).encode(), credentials.key, credentials.certificate)
-            previous, self._channel = self._channel, grpc.secure_channel(self.address, pinned, _CHANNEL_OPTIONS)
+            pinned = "".join(self._certificates).encode()
+            self._pinned_credentials = grpc.ssl_channel_credentials(pinned, credentials.key, credentials.certificate)
+            previous, self._channel = self._channel, self._create_channel()
         if previous is not None:
             previous.close()
+            self._close_stream_channels()
 
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
         self.streams.close()
+        self._close_stream_channels()
         if self._channel is not None:
             self._channel.close()

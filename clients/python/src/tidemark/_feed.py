@@ -5,15 +5,18 @@ import time
 from collections.abc import Generator
 from contextlib import closing
 from dataclasses import dataclass
+from itertools import islice
+from typing import cast
 
 from tidemark._binding import Binding
 from tidemark._connection import Connection
-from tidemark._errors import ClusterReplacedError
+from tidemark._errors import ClusterReplacedError, TidemarkError
 from tidemark._retry import CLUSTER_MISMATCH, AttemptError, Retry
 from tidemark._types import Span, decode_span
 from tidemark.proto import feed_pb2, kv_pb2
 
-# Even a stalled feed has a response every three seconds.
+# Even a stalled feed has a response every three seconds. A slow link needs longer for a large one, so this doubles
+# after each stream that has begun, and has then timed out without advancing the feed.
 _SILENCE_SECONDS = 6.0
 
 
@@ -70,10 +73,12 @@ def read_events(
     timeout limits the start, and the time for which only other clusters answer, as after a restore.
     """
     retry, resolved, mismatch_deadline = Retry(timeout, binding), 0, math.inf
+    silence_timeout = _SILENCE_SECONDS
     for index in connection.cycle_endpoints():
+        start, response_time = resolved, math.inf
         try:
             stream = connection.read_stream(
-                index, "Feed/Watch", request, feed_pb2.WatchResponse, silence_timeout=_SILENCE_SECONDS, binding=binding
+                index, "Feed/Watch", request, feed_pb2.WatchResponse, silence_timeout=silence_timeout, binding=binding
             )
             with closing(stream) as responses:
                 for response in responses:
@@ -84,7 +89,12 @@ def read_events(
                         events.append(ResolvedEvent(resolved, response.cluster_id))
                     binding.observe_timestamp(max((event.timestamp for event in events), default=0))
                     yield events
+                    response_time = time.monotonic()
         except AttemptError as failure:
+            if resolved != start:
+                silence_timeout = _SILENCE_SECONDS
+            elif time.monotonic() - response_time >= silence_timeout:
+                silence_timeout *= 2
             if CLUSTER_MISMATCH in str(failure):
                 mismatch_deadline = min(mismatch_deadline, time.monotonic() + timeout)
                 if time.monotonic() > mismatch_deadline:
@@ -101,3 +111,21 @@ def flatten_events(responses: Generator[list[Event], None, None]) -> Generator[E
     with closing(responses):
         for events in responses:
             yield from events
+
+
+def start_events(events: Generator[Event, None, None]) -> Generator[Event, None, None]:
+    """Return events once it has begun. The result raises a failure of the start when it is iterated."""
+
+    def read_ahead() -> Generator[Event | None, None, None]:
+        with closing(events):
+            try:
+                first = list(islice(events, 1))
+            except TidemarkError:
+                yield None
+                raise
+            yield None
+            yield from first
+            yield from events
+
+    next(started := read_ahead())
+    return cast("Generator[Event, None, None]", started)

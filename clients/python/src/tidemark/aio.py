@@ -5,7 +5,7 @@ import copy
 import functools
 import math
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine
+from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import islice
@@ -13,11 +13,15 @@ from types import EllipsisType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from tidemark._batch import Batch, create_purge_batch
+from tidemark._binding import Binding
 from tidemark._client import Client as SynchronousClient
-from tidemark._errors import OverloadedError
+from tidemark._cutoff_batcher import CutoffBatcher
+from tidemark._errors import OverloadedError, TidemarkError
 from tidemark._feed import Event
-from tidemark._types import Row, Span, WriteResult, check_type
-from tidemark.proto import purges_pb2
+from tidemark._feed_start import FeedStart
+from tidemark._threaded_feed import ThreadedFeed
+from tidemark._types import Row, Span, WriteResult, check_type, encode_span
+from tidemark.proto import kv_pb2, purges_pb2
 
 __all__ = ["Client", "connect"]
 
@@ -25,6 +29,8 @@ _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 _MAX_THREAD_COUNT = 64
 _RECEIPTS_PER_CALL = 100
+# A write that is sent with less time would only have an unknown outcome.
+_MIN_ATTEMPT_SECONDS = 0.1
 
 
 def _convert_method(
@@ -32,7 +38,8 @@ def _convert_method(
 ) -> Callable[Concatenate["Client", _Parameters], Coroutine[Any, Any, _Result]]:
     @functools.wraps(method)
     async def call_method(client: "Client", /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> _Result:
-        return await client._run_call(lambda: method(client._client, *arguments, **keywords))
+        bound = client._client._bind_call()
+        return await client._run_call(lambda: method(bound, *arguments, **keywords), bound)
 
     return call_method
 
@@ -40,7 +47,7 @@ def _convert_method(
 class Client:
     """The result of connect. It has the methods of tidemark.Client, as coroutines and asynchronous generators.
 
-    A cancelled write or change has an unknown outcome. A generator sends its first request when it is first iterated.
+    A cancelled write or change has an unknown outcome. A generator other than watch sends its first request when it is first iterated.
     """
 
     def __init__(self, client: SynchronousClient) -> None:
@@ -48,6 +55,8 @@ class Client:
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "tidemark")
         # A cutoff has a short timeout, so it does not queue behind other calls.
         self._cutoff_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "tidemark-cutoff")
+        self._purge_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "tidemark-purge")
+        self._cutoffs = CutoffBatcher(self._fetch_cutoff, client._cutoff_timeout)
 
     async def __aenter__(self) -> Self:
         return self
@@ -60,6 +69,7 @@ class Client:
         await asyncio.to_thread(self._client.close)
         self._executor.shutdown(wait=False)
         self._cutoff_executor.shutdown(wait=False)
+        self._purge_executor.shutdown(wait=False)
 
     @property
     def cluster_id(self) -> int:
@@ -95,22 +105,40 @@ class Client:
     def write(self, batch: Batch) -> Coroutine[Any, Any, WriteResult]:
         """See tidemark.Client.write. Later changes of batch have no effect on the call."""
         start_time = time.monotonic()
-        return self._write_batch(copy.deepcopy(check_type("batch", batch, Batch)), start_time)
+        return self._write_batch(self._client._bind_call(), copy.deepcopy(check_type("batch", batch, Batch)), start_time)
 
     def delete_range(
         self, *spans: Span, cutoff: int | datetime | EllipsisType = ..., name: str | EllipsisType = ..., seal: bool = False
     ) -> Coroutine[Any, Any, WriteResult]:
         """See tidemark.Client.delete_range."""
         start_time = time.monotonic()
-        return self._write_batch(create_purge_batch(spans, cutoff, name, seal), start_time)
+        return self._write_batch(self._client._bind_call(), create_purge_batch(spans, cutoff, name, seal), start_time)
 
     def get_timestamp(self, *spans: Span) -> Coroutine[Any, Any, int]:
         """See tidemark.Client.get_timestamp."""
-        return self._run_call(functools.partial(self._client._fetch_cutoff, spans, time.monotonic()), self._cutoff_executor)
+        return self._get_timestamp(spans, time.monotonic(), self._client._get_binding())
 
-    async def _write_batch(self, batch: Batch, start_time: float) -> WriteResult:
-        executor = self._cutoff_executor if batch._request.range_deletes else self._executor
-        return await self._run_call(lambda: self._client._write_batch(batch, start_time), executor)
+    async def _get_timestamp(self, spans: Sequence[Span], start_time: float, binding: Binding) -> int:
+        request_cutoff = self._cutoffs.request_cutoff if spans else self._fetch_cutoff
+        return await request_cutoff([encode_span(span) for span in spans], start_time, binding)
+
+    async def _fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, binding: Binding) -> int:
+        connection, timeout = self._client._connection, self._client._cutoff_timeout
+        return await self._run_call(lambda: connection.fetch_cutoff(spans, start_time, timeout, binding), executor=self._cutoff_executor)
+
+    async def _write_batch(self, bound: SynchronousClient, batch: Batch, start_time: float) -> WriteResult:
+        batch._check_size()
+        queue_time = time.monotonic()
+        cutoff: int | TidemarkError | None = None
+        if batch._needs_default_cutoff():
+            try:
+                cutoff = await self._cutoffs.request_cutoff(batch._request.range_deletes, start_time, bound._get_binding())
+            except TidemarkError as failure:
+                cutoff = failure
+        executor = self._purge_executor if batch._request.range_deletes else self._executor
+        if isinstance(cutoff, TidemarkError) and not batch._request.purge.name:
+            raise cutoff
+        return await self._run_call(lambda: bound._write_batch(batch, start_time, cutoff), bound, executor, queue_time)
 
     async def scan(
         self,
@@ -123,12 +151,13 @@ class Client:
         strict: bool = False,
     ) -> AsyncGenerator[Row, None]:
         """Iterate over span, or its first limit rows, at one timestamp."""
-        pages = self._client._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
-        while (rows := await self._run_call(lambda: next(pages, None))) is not None:
+        bound = self._client._bind_call()
+        pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+        while (rows := await self._run_call(lambda: next(pages, None), bound)) is not None:
             for row in rows:
                 yield row
 
-    async def watch(
+    def watch(
         self,
         span: Span,
         *,
@@ -136,23 +165,24 @@ class Client:
         until_timestamp: int | datetime | None = None,
         cluster_id: int | None = None,
     ) -> AsyncGenerator[Event, None]:
-        """See tidemark.Client.watch. Each open feed has a thread of its own."""
-        responses = self._client._open_feed(span, from_timestamp, until_timestamp, cluster_id)
-        executor = ThreadPoolExecutor(1, "tidemark-feed")
-        try:
-            while (events := await asyncio.wrap_future(executor.submit(lambda: next(responses, None)))) is not None:
-                for event in events:
-                    yield event
-        finally:
-            executor.submit(responses.close)
-            executor.shutdown(wait=False)
+        """See tidemark.Client.watch. Each open feed has a thread of its own.
+
+        The default start is requested at the call, and precedes this client's later reads and writes of span that end before the
+        first iteration. The first event resolves it.
+        """
+        bound = self._client._bind_call()
+        feed = ThreadedFeed(lambda start: bound._open_feed(span, start, until_timestamp, cluster_id), from_timestamp)
+        if from_timestamp is None and isinstance(span, Span):
+            feed.request_start(FeedStart(encode_span(span)), bound._get_binding())
+        return feed.read_events()
 
     async def list_purges(
         self, span: Span | None = None, *, committed_after: int | datetime | None = None
     ) -> AsyncGenerator[purges_pb2.Purge, None]:
         """See tidemark.Client.list_purges."""
-        purges = self._client.list_purges(span, committed_after=committed_after)
-        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL))):
+        bound = self._client._bind_call()
+        purges = bound.list_purges(span, committed_after=committed_after)
+        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL)), bound):
             for purge in page:
                 yield purge
 
@@ -163,10 +193,19 @@ class Client:
             await asyncio.sleep(result)
         return result
 
-    async def _run_call(self, call: Callable[[], _Result], executor: ThreadPoolExecutor | None = None) -> _Result:
+    async def _run_call(
+        self,
+        call: Callable[[], _Result],
+        bound: SynchronousClient | None = None,
+        executor: ThreadPoolExecutor | None = None,
+        queue_time: float | None = None,
+    ) -> _Result:
+        """The first request that call makes through bound has its timeout from queue_time, by default now."""
         self._client._connection.check_open()
-        timeout = self._client._timeout
-        deadline = time.monotonic() + timeout
+        timeout, queue_time = self._client._timeout, queue_time or time.monotonic()
+        deadline = queue_time + timeout - min(timeout / 10, _MIN_ATTEMPT_SECONDS)
+        if bound is not None:
+            bound._queue_time = queue_time
 
         def run_unless_expired() -> _Result:
             if time.monotonic() > deadline:
