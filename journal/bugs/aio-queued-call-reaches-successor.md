@@ -1,6 +1,6 @@
 # `tidemark.aio` sends queued calls to a successor
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the clients.
 
@@ -9,6 +9,8 @@ served the others, with the predecessor's timestamps.
 
 **Cause:** A call takes its binding to a cluster only once a thread starts it.
 
-**Fix:** None was tried. `_run_call` could take the binding before it queues the call.
+**Fix:** A call takes its binding on the event loop, before it is queued. Scans and lists keep it for all pages.
 
-**Test:** The expected failure `test_queued_call_sends_nothing_to_the_successor` in `clients/python`.
+**Test:** `test_queued_call_sends_nothing_to_the_successor`. In the reproduction the successor served none of the 200 calls.
+
+**Cost:** One shallow copy of the client for each call.

@@ -1,6 +1,6 @@
 # A call of `tidemark.aio` can take twice its timeout
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the clients.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause:** `_run_call` limits the wait for a thread, and the synchronous method then starts a whole timeout of its own.
 
-**Fix:** None was tried. The call's deadline could be fixed before it is queued.
+**Fix:** The timeout of a call's first request counts from when it was queued. A call with under 0.1 s left is not sent, and raises `OverloadedError`.
 
-**Test:** The expected failure `test_timeout_includes_the_wait_for_a_thread` in `clients/python`.
+**Test:** `test_timeout_includes_the_wait_for_a_thread`. The reproduction's put ended after 10.0 s.
+
+**Cost:** A call that has waited for a thread has less time for its attempts.

@@ -1,6 +1,6 @@
 # A busy Go client keeps retrying at a deposed leader
 
-State: open
+State: fixed
 
 **Found by:** a model tester of replication.
 
@@ -10,6 +10,11 @@ more concurrent calls then completed none for 54 s, until it refreshed its route
 **Cause:** An answer without a leader, in the same term, does not replace the cached hint. The search for a leader holds calls back, and the monitor
 sends each call that was held back to the hinted leader, so no retry reaches a follower.
 
-**Fix:** None was tried. The client could stop preferring a node that has refused a call as no leader since the search began.
+**Fix:** The retries of a search alternate between a follower and the hinted leader.
 
-**Test:** The expected failure `TestConcurrentWritesLeaveADeposedLeader` in `client`.
+The first attempt only stopped preferring the leader during a search. Each call then alternated by itself, so all 50 asked a follower before any asked the
+leader again. A leader that served again without a new term was found late, and `TestRefusedBacklogReturnsToTheSameLeader` failed.
+
+**Test:** `TestConcurrentWritesLeaveADeposedLeader` in `client`. In the reproduction the client followed the new leader after 100 ms.
+
+**Cost:** A hinted leader that serves again in its old term is found up to one backoff later.

@@ -1,6 +1,6 @@
 # One purge of very many spans stops a TypeScript feed
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of deletion.
 
@@ -10,7 +10,10 @@ did with both.
 **Cause:** `listTombstones` ends a page only between commits, so the response exceeds the 17 MiB that the TypeScript client accepts. The client
 retries that failure without a limit.
 
-**Fix:** None was tried. A page could end within a commit by shortening its span, as it does for versions, and the client should fail on an oversized
-response.
+**Fix:** The TypeScript client has no limit on the size of a response, like the other two. A node still puts all spans of one purge on one shard into one
+response, which a gRPC caller with a limit cannot receive.
 
-**Test:** The expected failure `TestPageOfChangesEndsWithinOnePurgeOfManySpans` in `internal/lsm`.
+**Test:** "a feed receives a response above the limit of a request" in TypeScript. The reproduction got all 140,001 events.
+`TestPageOfChangesEndsWithinOnePurgeOfManySpans` in `internal/lsm` is expected to fail.
+
+**Cost:** None.

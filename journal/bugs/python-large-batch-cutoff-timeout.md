@@ -1,6 +1,6 @@
 # A large batch with a range delete never gets its default cutoff
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the clients.
 
@@ -10,7 +10,10 @@ State: open
 **Cause:** `_write_batch` copies the request and sums the size of every operation before it requests the cutoff. That uses up the 250 ms, and the
 error then blames the nodes. TypeScript's `createRequest` also precedes the cutoff.
 
-**Fix:** None was tried. The clients could request the cutoff first, as the Go client does while it encodes.
+**Fix:** A batch counts its bytes as it grows. Python requests the cutoff before it copies the batch, and a TypeScript request shares the batch's finished
+mutations. asyncio must still copy at the call, which took 73 ms for 700,000 puts.
 
-**Test:** The expected failure `test_cutoff_does_not_wait_for_the_size_check_of_its_batch` in `clients/python/tests/test_known_bugs.py`. It advances
-the clock in the size check instead of sending a large batch, and does not cover the copy or TypeScript.
+**Test:** `test_cutoff_does_not_wait_for_the_copy_of_its_batch`, and "a request shares the mutations of its batch" in TypeScript. On a real node, that batch of
+700,000 puts got its default cutoff in each of the three clients, in one run each.
+
+**Cost:** None.

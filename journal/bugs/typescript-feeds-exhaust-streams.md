@@ -1,6 +1,6 @@
 # Feeds take every stream of a TypeScript client's connection
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the public interfaces.
 
@@ -9,6 +9,9 @@ State: open
 **Cause:** A node admits 4,096 streams on a connection, and the client has one channel for an endpoint's feeds and calls. By reading, so has the
 Python client.
 
-**Fix:** None was tried. Feeds could have channels of their own, as in the Go client.
+**Fix:** In TypeScript and Python, feeds have their own connections, with up to 2,048 on each.
 
-**Test:** The expected failure "feeds leave streams for the other calls" in `clients/typescript`.
+**Test:** "feeds leave streams for the other calls" in TypeScript, and `test_feeds_leave_streams_for_other_feeds_and_calls`. The reproduction's calls succeeded
+beside 4,200 feeds.
+
+**Cost:** One more connection to an endpoint with feeds, until the client is closed.
