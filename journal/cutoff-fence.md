@@ -38,7 +38,7 @@ A silent leader therefore has three outcomes, in this order:
 | After | Step | Suffices when |
 |---|---|---|
 | 10 ms | The followers pass it the floor, and report its answer | Only its disk, or its link to the coordinator, has failed |
-| 20 ms | The cutoff is lowered to its known floor | That covers every logged timestamp, as it usually does for one shard |
+| 20 ms | The cutoff is lowered to its known floor | That covers every logged timestamp, as it usually does for one shard, and is [recent](bugs/silent-leader-purge-misses-import.md) |
 | A third of the timeout | The voter with the best log campaigns, without a PreVote | Always, with a quorum |
 
 A voter campaigns only after 40 ms of its own unanswered queries, so a paused coordinator deposes no one. That time grows with the sync

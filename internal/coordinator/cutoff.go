@@ -35,6 +35,8 @@ type cutoffCall struct {
 	voterTime hlc.Timestamp
 	// campaignDelay is how long a shard's leader has to confirm minCutoff once a quorum has answered.
 	campaignDelay time.Duration
+	// loweringDelay is how long it has to confirm cutoff. With a long timeout, a silent leader is replaced before that.
+	loweringDelay time.Duration
 }
 
 // findCutoff returns a timestamp at or above every write that was committed in the request's spans,
@@ -47,6 +49,7 @@ func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isSy
 	fail := func() { done(0, pb.NewCutoffTimeoutError(timeout, call.cancelPolls())) }
 	timer := coordinator.options.Loop.Schedule(timeout, fail)
 	call.campaignDelay = max(timeout, pb.DefaultCutoffTimeout) / 3
+	call.loweringDelay = (call.campaignDelay / 4).Truncate(leaderPollInterval)
 	finish := func() {
 		// After a pause of this node, a response can be handled before the overdue timer.
 		if timer.Cancel(); job.getTime()-startTime > timeout {
@@ -57,7 +60,7 @@ func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isSy
 	}
 	call.pollShards(coordinator.getClusterTime(), func() {
 		if call.isSecondStep = call.cutoff < call.minCutoff; call.isSecondStep {
-			call.pollShards(max(call.minCutoff, call.voterTime), finish)
+			call.pollShards(max(call.minCutoff+1, call.voterTime), finish) // A load as of it then replaces every logged row.
 		} else {
 			finish()
 		}

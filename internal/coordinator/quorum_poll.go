@@ -17,6 +17,9 @@ import (
 // leaderPollInterval is how often the voters are asked again while their leader has not confirmed a floor.
 const leaderPollInterval = 10 * time.Millisecond
 
+// maxCutoffLowering bounds how far a silent leader lowers a cutoff. Loads compare it with origins that no shard has logged.
+const maxCutoffLowering = pb.DefaultCutoffTimeout
+
 // lazyVoterDelay is how long a shard's leader polls only itself and its prompt followers.
 const lazyVoterDelay = 10 * time.Millisecond
 
@@ -136,7 +139,8 @@ func (poll *quorumPoll) finishIfDecided(round *pollRound) bool {
 	call := poll.call
 	if call.cutoff >= call.minCutoff || !poll.hadQuorum {
 		leaderFloor := round.getLeaderFloor()
-		if leaderFloor < call.minCutoff || leaderFloor < call.cutoff && poll.leaderWait < 2*leaderPollInterval {
+		mayLower := poll.leaderWait >= call.loweringDelay && leaderFloor >= poll.floor.Add(-maxCutoffLowering)
+		if leaderFloor < call.minCutoff || leaderFloor < call.cutoff && !mayLower {
 			return false
 		}
 		call.cutoff = min(call.cutoff, leaderFloor)

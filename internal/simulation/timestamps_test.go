@@ -107,7 +107,7 @@ func TestCutoffAheadOfTheClocksSurvivesTheLossOfItsEntry(t *testing.T) {
 		leader.kill(forever)
 		scenario.runFor(3 * time.Second)
 		if cutoff != 0 {
-			require.Equal(scenario.t, ahead, cutoff)
+			require.Equal(scenario.t, ahead+1, cutoff)
 			require.Nil(scenario.t, scenario.tryGet(1, cutoff))
 		}
 
@@ -122,7 +122,7 @@ func TestCutoffAheadOfTheClocksSurvivesTheLossOfItsEntry(t *testing.T) {
 func TestCutoffWithinTheClockOffsetNeedsNoCommit(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		leader, ahead := scenario.logOnLeaderAlone(maxClockOffset)
-		require.Equal(scenario.t, uint64(ahead), scenario.sendOnce(leader, newCutoffRequest()).GetTimestamp.GetTimestamp())
+		require.Equal(scenario.t, uint64(ahead+1), scenario.sendOnce(leader, newCutoffRequest()).GetTimestamp.GetTimestamp())
 	})
 }
 

@@ -35,7 +35,7 @@ type fileUndo struct {
 
 type pendingTarget struct {
 	*UndoTarget
-	// spans is the result of ListSpans.
+	// spans has the keys of the purges, and those of a current policy.
 	spans []keyspan.Span
 }
 
@@ -45,20 +45,22 @@ func (target pendingTarget) containsKey(key []byte) bool {
 }
 
 // planFileUndo changes nothing. It drops the purges of targets that can remove no row of loads.
-// A policy keeps those that only precede the as-of time: they show where it would remove the loaded rows again.
+// A current policy stays a target without purges, because it would remove the loaded rows again.
 func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarget, loads []*fileLoad) (*fileUndo, error) {
 	undo := &fileUndo{Importer: importer, loads: loads}
 	for _, target := range targets {
 		description := target.describe()
-		target.Purges = slices.DeleteFunc(target.Purges, func(purge *pb.Purge) bool {
-			overlapsLoad := func(load *fileLoad) bool { return purge.OverlapsSpan(load.span) }
-			return !undo.isRelevant(purge) && (target.PolicyID == "" || !slices.ContainsFunc(loads, overlapsLoad))
-		})
-		if len(target.Purges) == 0 {
+		err := undo.findPolicySpan(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		target.Purges = slices.DeleteFunc(target.Purges, func(purge *pb.Purge) bool { return !undo.isRelevant(purge) })
+		spans := keyspan.Merge(append(target.ListSpans(), target.policySpans...))
+		if len(spans) == 0 {
 			importer.PrintNotice("%s lies outside the exported keys or precedes the as-of time, so it is not marked undone.", description)
 			continue
 		}
-		_, err := importer.CheckTarget(ctx, target)
+		_, err = importer.CheckTarget(ctx, target)
 		if err != nil {
 			return nil, err
 		}
@@ -66,12 +68,28 @@ func (importer *Importer) planFileUndo(ctx context.Context, targets []*UndoTarge
 		if target.PolicyID != "" { // Stopping it may be denied, so that precedes the other marks.
 			index = 0
 		}
-		undo.pending = slices.Insert(undo.pending, index, pendingTarget{target, target.ListSpans()})
+		undo.pending = slices.Insert(undo.pending, index, pendingTarget{target, spans})
 	}
 	if count := len(undo.listAllIDs()); count > pb.MaxUndonePurgeCount {
 		return nil, newInputError("--undo names %d purges, above the limit of %d", count, pb.MaxUndonePurgeCount)
 	}
 	return undo, nil
+}
+
+// findPolicySpan sets the policySpans of target if it names a current policy that overlaps a file. Only some shards have its purges.
+func (undo *fileUndo) findPolicySpan(ctx context.Context, target *UndoTarget) error {
+	if target.PolicyID == "" {
+		return nil
+	}
+	policy, err := undo.findPolicy(ctx, target.PolicyID, GetHull(target.ListSpans()))
+	if policy == nil {
+		return err
+	}
+	span := keyspan.Span{Start: policy.Span.Start, End: policy.Span.End}
+	if slices.ContainsFunc(undo.loads, func(load *fileLoad) bool { return load.span.Overlaps(span) }) {
+		target.policySpans = []keyspan.Span{span}
+	}
+	return nil
 }
 
 func (target *UndoTarget) describe() string {
@@ -106,10 +124,10 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) (release fun
 	var oldest *fileLoad
 	for _, load := range undo.loads {
 		for _, target := range undo.pending {
-			if !slices.ContainsFunc(target.Purges, undo.isRelevant) {
+			if len(target.Purges) == 0 {
 				continue
 			}
-			if held := GetHull(target.spans).Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
+			if held := GetHull(target.ListSpans()).Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
 				spans = append(spans, held)
 				if oldest == nil || load.options.AsOf < oldest.options.AsOf {
 					oldest = load

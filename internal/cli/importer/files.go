@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -63,9 +64,12 @@ type File struct {
 
 // fileLoad is a file whose first line has been read.
 type fileLoad struct {
-	name    string
-	source  io.Reader
+	name   string
+	source io.Reader
+	// reader is nil while a regular file waits for its turn, and once a stream has it. It can have buffers of many MiB.
 	reader  *rowfile.Reader
+	header  *rowfile.Header
+	isHex   bool
 	options client.LoadOptions
 	// span is the exported span, or all keys.
 	span keyspan.Span
@@ -78,13 +82,13 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	if err != nil {
 		return Progress{}, err
 	}
-	loads, spans, asOf := make([]*fileLoad, len(files)), make([]keyspan.Span, len(files)), hlc.MaxTimestamp
-	for index, file := range files {
-		loads[index], err = timeline.openFile(ctx, file, options)
-		if err != nil {
-			return Progress{}, fmt.Errorf("%s: %w", file.Name, err)
-		}
-		spans[index], asOf = loads[index].span, min(asOf, loads[index].options.AsOf)
+	loads, err := timeline.openFiles(ctx, files, options)
+	if err != nil {
+		return Progress{}, err
+	}
+	spans, asOf := make([]keyspan.Span, len(loads)), hlc.MaxTimestamp
+	for index, load := range loads {
+		spans[index], asOf = load.span, min(asOf, load.options.AsOf)
 	}
 	undo, err := importer.planFileUndo(ctx, options.UndoTargets, loads)
 	if err != nil {
@@ -102,6 +106,20 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	return progress, undo.reportResult(ctx, progress, err)
 }
 
+func (timeline *timeline) openFiles(ctx context.Context, files []File, options Options) (loads []*fileLoad, _ error) {
+	for index, file := range files {
+		load, err := timeline.openFile(ctx, file, options)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name, err)
+		}
+		if _, _, isRegular := load.getRegularFile(); isRegular && index >= maxStreamCount {
+			load.reader = nil
+		}
+		loads = append(loads, load)
+	}
+	return loads, nil
+}
+
 func (importer *Importer) loadFiles(ctx context.Context, loadRows loadFunc, loads []*fileLoad, job *pb.LoadJob, skipCount uint64,
 ) (Progress, error) {
 	readers, streamCount := make([][]*rowfile.Reader, len(loads)), 0
@@ -110,7 +128,7 @@ func (importer *Importer) loadFiles(ctx context.Context, loadRows loadFunc, load
 		if len(importer.Routes.Routes) > 1 && skipCount == 0 {
 			readers[index] = load.splitFile(ctx, maxStreamCount/len(loads), job.GetSpan().GetKeySpan())
 		}
-		streamCount += len(readers[index])
+		load.reader, streamCount = nil, streamCount+len(readers[index])
 	}
 	shared := newLoader(loadRows, min(streamCount, maxStreamCount), importer.BytesPerSecond, importer.OnProgress)
 	shared.progress.DoneCount = skipCount
@@ -118,8 +136,14 @@ func (importer *Importer) loadFiles(ctx context.Context, loadRows loadFunc, load
 	group.SetLimit(maxStreamCount)
 	for fileIndex, load := range loads {
 		for sectionIndex, reader := range readers[fileIndex] {
-			group.Go(func() error {
-				err := shared.loadStream(ctx, importer.readRows(load.name, reader, job, skipCount), load.options, sectionIndex == 0)
+			readers[fileIndex][sectionIndex] = nil
+			group.Go(func() (err error) {
+				if reader == nil {
+					reader, err = load.reopenReader()
+				}
+				if err == nil {
+					err = shared.loadStream(ctx, importer.readRows(load.name, reader, job, skipCount), load.options, sectionIndex == 0)
+				}
 				if err != nil {
 					return fmt.Errorf("%s: %w", load.name, load.addRemedy(err))
 				}
@@ -131,23 +155,37 @@ func (importer *Importer) loadFiles(ctx context.Context, loadRows loadFunc, load
 	return shared.progress, err
 }
 
+func (load *fileLoad) getRegularFile() (_ *os.File, byteCount int64, isRegular bool) {
+	file, isFile := load.source.(*os.File)
+	if !isFile {
+		return nil, 0, false
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, false
+	}
+	return file, info.Size(), info.Mode().IsRegular()
+}
+
+// reopenReader reads a regular file from its start again.
+func (load *fileLoad) reopenReader() (*rowfile.Reader, error) {
+	reader, err := rowfile.NewReader(io.NewSectionReader(load.source.(*os.File), 0, math.MaxInt64), load.isHex)
+	if err != nil {
+		return nil, convertReadError(err)
+	}
+	return reader, nil
+}
+
 // splitFile returns up to maxCount readers of a large, sorted, regular file, whose batches would otherwise reach one shard at a time.
 // Any other file has one.
 func (load *fileLoad) splitFile(ctx context.Context, maxCount int, validKeys keyspan.Span) []*rowfile.Reader {
 	whole := []*rowfile.Reader{load.reader}
-	file, isFile := load.source.(*os.File)
-	if !isFile {
+	file, byteCount, isRegular := load.getRegularFile()
+	sectionCount := min(maxCount, int(byteCount/minSectionBytes))
+	if !isRegular || sectionCount < 2 {
 		return whole
 	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return whole
-	}
-	sectionCount := min(maxCount, int(info.Size()/minSectionBytes))
-	if sectionCount < 2 {
-		return whole
-	}
-	sections := load.reader.SplitSortedFile(ctx, io.NewSectionReader(file, 0, info.Size()), sectionCount, validKeys)
+	sections := load.reader.SplitSortedFile(ctx, io.NewSectionReader(file, 0, byteCount), sectionCount, validKeys)
 	if sections == nil {
 		return whole
 	}
@@ -189,7 +227,7 @@ func convertReadError(err error) error {
 // addRemedy names the flags that resolve a load's refusal for missing history or an unknown order.
 func (load *fileLoad) addRemedy(err error) error {
 	lacksDeletes, isUnordered := errors.Is(err, client.ErrBelowGCThreshold), errors.Is(err, client.ErrPreconditionFailed)
-	switch header := load.reader.Header; {
+	switch header := load.header; {
 	case !lacksDeletes && !isUnordered:
 		return err
 	case load.options.FillsAbsentKeys && header != nil:

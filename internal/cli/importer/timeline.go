@@ -105,7 +105,7 @@ func (timeline *timeline) openFile(ctx context.Context, file File, options Optio
 	if err != nil {
 		return nil, convertReadError(err)
 	}
-	load := &fileLoad{name: file.Name, source: file.Source, reader: reader, options: client.LoadOptions{
+	load := &fileLoad{name: file.Name, source: file.Source, reader: reader, header: reader.Header, isHex: options.IsHex, options: client.LoadOptions{
 		AsOf:          cmp.Or(timeline.exportedAt, timeline.getExportTimestamp(reader.Header), client.Timestamp(timeline.job.GetAsOf())),
 		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes,
 	}}

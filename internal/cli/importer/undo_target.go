@@ -20,6 +20,8 @@ type UndoTarget struct {
 	Purges []*pb.Purge
 	// PolicyID is set if the reference is the ID of a retention policy.
 	PolicyID string
+	// policySpans has the span of that policy if it is current.
+	policySpans []keyspan.Span
 }
 
 // FindPolicyTarget returns the purges of a policy. It fails if there is none.
@@ -84,7 +86,8 @@ func (importer *Importer) hasDryRuns() bool {
 // CheckTarget changes nothing, and fails if a mark would, or if a policy that target does not stop would remove its rows again.
 // It returns, by purge ID, what each mark would return now.
 func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (undoneIDs map[string][]string, _ error) {
-	if purge := target.Purges[0]; purge.PolicyId != target.PolicyID {
+	if target.PolicyID == "" && target.Purges[0].PolicyId != "" {
+		purge := target.Purges[0]
 		policy, err := importer.findPolicy(ctx, purge.PolicyId, GetHull(target.ListSpans()))
 		if err != nil {
 			return nil, err
@@ -141,7 +144,7 @@ func (importer *Importer) stopTarget(ctx context.Context, target *UndoTarget, is
 	if target.PolicyID == "" {
 		return nil
 	}
-	err := importer.StopPolicy(ctx, target.PolicyID, GetHull(target.ListSpans()))
+	err := importer.StopPolicy(ctx, target.PolicyID, GetHull(append(target.ListSpans(), target.policySpans...)))
 	if err != nil {
 		return err
 	}
