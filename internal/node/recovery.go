@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 )
 
 // FrozenError is what Start returns for a node that waits for the plan of a recovery. The node has closed its files.
@@ -22,8 +24,9 @@ func (frozen *FrozenError) Error() string {
 // openStore first applies a pending plan. A cluster with a recovery of an earlier release freezes, because it must found a successor.
 func (node *Node) openStore(config Config) (err error) {
 	options, state := node.makeStoreOptions(config), &node.recovery
+	fileSystem := diskspace.WrapDataDirectory(config.FS, config.DataDirectory)
 	if state.IsPlanPending {
-		if err := applyPlan(options, *state); err != nil {
+		if err := applyPlan(options, fileSystem, *state); err != nil {
 			return err
 		}
 		state.IsPlanPending = false
@@ -34,7 +37,7 @@ func (node *Node) openStore(config Config) (err error) {
 			return err
 		}
 		state.FreezeToken = config.Random.Uint64() | 1
-		if err := errors.Join(node.Close(), state.Write(config.FS, config.DataDirectory)); err != nil {
+		if err := errors.Join(node.Close(), state.Write(fileSystem, config.DataDirectory)); err != nil {
 			return err
 		}
 	}
@@ -48,15 +51,15 @@ func (node *Node) openStore(config Config) (err error) {
 	return &FrozenError{*state, report}
 }
 
-func applyPlan(options store.Options, state recovery.NodeState) error {
+func applyPlan(options store.Options, fileSystem env.FS, state recovery.NodeState) error {
 	if err := store.ApplyPlan(options); err != nil {
 		return err
 	}
-	if err := directory.ReplaceCacheFile(options.FS, options.DataDirectory, options.Plan); err != nil {
+	if err := directory.ReplaceCacheFile(fileSystem, options.DataDirectory, options.Plan); err != nil {
 		return err
 	}
 	state.IsPlanPending = false
-	return state.Write(options.FS, options.DataDirectory)
+	return state.Write(fileSystem, options.DataDirectory)
 }
 
 func (node *Node) beginReport(address string) *recovery.Report {

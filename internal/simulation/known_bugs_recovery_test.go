@@ -184,7 +184,7 @@ func TestRecoveryUsesTheBallastOfAFullDisk(t *testing.T) {
 		return err == nil && full.node != nil && full.recovery.GetClusterID() == 7
 	}
 	require.True(t, isMemberAfterRecovery(1))
-	assert.True(knownbug.ExpectFailure(t, "recover-fails-on-full-disk"), isMemberAfterRecovery(0))
+	assert.True(t, isMemberAfterRecovery(0))
 }
 
 // The successor has three healthy members. The fourth sends 18 kB per second, which suffices for a few shards.

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 )
 
 const (
@@ -72,7 +73,7 @@ func (machine *machine) handleRecoveryRequest(request *recovery.Request) *recove
 		}
 		return nil
 	}
-	err := next.Write(machine.disk, dataDirectory)
+	err := next.Write(diskspace.WrapDataDirectory(machine.disk, dataDirectory), dataDirectory)
 	if machine.process == nil { // A crash point has stopped it.
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/offline"
 )
 
@@ -23,6 +24,7 @@ func ApplyPlan(options Options) error {
 	if err != nil {
 		return fmt.Errorf("join the successor %d: %w", options.Plan.SuccessorId, err)
 	}
+	options.FS = diskspace.WrapDataDirectory(options.FS, options.DataDirectory)
 	return options.getLayout().ReplaceClusterMarkers()
 }
 

@@ -177,7 +177,7 @@ func openFiles(options Options) (*Store, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	// The manifest and the log now durably name their owner.
-	if err := volume.WriteMarkerFiles(options.FS, append(unmarkedPaths, successorPaths...)); err != nil {
+	if err := volume.WriteMarkerFiles(store.Disk.WrapFS(options.FS), append(unmarkedPaths, successorPaths...)); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	store.volumes.RequireOwnerFiles()

@@ -1,6 +1,6 @@
 # A recovery cannot use the ballast
 
-State: open
+State: fixed
 
 **Found by:** a model tester of earlier leads.
 
@@ -9,7 +9,9 @@ State: open
 
 **Cause:** The server writes the recovery state, and the first files of a successor, outside the disk allocator.
 
-**Fix:** None was tried. Those writes should release ballast as the store's do.
+**Fix:** The recovery state, the directory's cache of the successor, the markers and new directories release ballast as the store's files do.
 
-**Test:** The expected failure `TestRecoveryUsesTheBallastOfAFullDisk` in `internal/simulation`. The simulation has its own copy of the server's
-handler, which a fix must change too.
+**Test:** `TestRecoveryUsesTheBallastOfAFullDisk` in `internal/simulation`, which has its own copy of the server's handler. On real processes, the reproduction
+passed with 0 and with 24,576 free bytes.
+
+**Cost:** None.

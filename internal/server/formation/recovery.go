@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/guard"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 )
 
 // ErrRestart ends a Server whose recovery state has changed. Run then starts another in the same process.
@@ -123,7 +124,8 @@ func (service *recoveryService) handleRequest(request *recovery.Request) (*recov
 	// A write that fails may still have replaced the file, so the node reads it again.
 	defer server.options.Fail(ErrRestart)
 	service.isReady = false
-	if err := next.Write(osfs.New(), server.options.DataDirectory); err != nil {
+	dataDirectory := server.options.DataDirectory
+	if err := next.Write(diskspace.WrapDataDirectory(osfs.New(), dataDirectory), dataDirectory); err != nil {
 		return nil, fmt.Errorf("node %d cannot store its recovery state: %w", next.Owner.NodeID, err)
 	}
 	service.state = next

@@ -86,6 +86,11 @@ func (allocator *Allocator) WrapFS(fileSystem env.FS) env.FS {
 	return releasingFS{fileSystem, allocator}
 }
 
+// WrapDataDirectory is Allocator.WrapFS for the small files that a node writes outside its store, as in a recovery.
+func WrapDataDirectory(fileSystem env.FS, dataDirectory string) env.FS {
+	return NewAllocator(Policy{}, fileSystem, dataDirectory, nil).WrapFS(fileSystem)
+}
+
 type releasingFS struct {
 	env.FS
 	allocator *Allocator
@@ -113,6 +118,10 @@ func (system releasingFS) Open(path string) (env.File, error) {
 		return nil, err
 	}
 	return &releasingFile{file, system.allocator, path}, nil
+}
+
+func (system releasingFS) MakeDirectory(path string) error {
+	return system.runOperation(path, func() error { return system.FS.MakeDirectory(path) })
 }
 
 func (system releasingFS) Rename(oldPath, newPath string) error {
