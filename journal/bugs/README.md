@@ -383,13 +383,13 @@
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](returned-cutoff-refused.md) | refuted |
 | [During a remount, receipts say that no backup has their rows](absent-mount-clears-receipts.md) | fixed |
 | [A stopped node delays the receipts of keys that it never held](absent-node-delays-other-receipts.md) | open |
-| [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | open |
-| [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | open |
+| [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | fixed |
+| [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | fixed |
 | [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
 | [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | open |
 | [All versions of one key go into one change file](change-file-unbounded.md) | open |
 | [A voter that missed the end of a merge gets a later child as unproven](child-after-missed-merge-unproven.md) | open |
-| [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | open |
+| [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | fixed |
 | [A copy of a cluster wrote to the original's repository](cloned-cluster-writes-repository.md) | fixed |
 | [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
 | [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
@@ -432,7 +432,7 @@
 | [The rerun of an interrupted purge by key removed a newer row](known-key-purge-rerun.md) | fixed |
 | [A recovery keeps an exemption in only some of its shards, and the enclosing policy removes exempt rows](known-recovery-splits-retention-change.md) | fixed |
 | [A scheduled base that outlasts `--history` never finishes](known-scheduled-base-never-finishes.md) | fixed |
-| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | open |
+| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | partly fixed |
 | [The ledger recorded a policy without its earlier exemption](ledger-has-policy-without-exemption.md) | fixed |
 | [The ledger keeps a seal or policy that was removed](ledger-keeps-removed-seal.md) | fixed |
 | [The backups' ledger stops while the directory is unavailable](ledger-needs-directory.md) | open |
@@ -464,13 +464,13 @@
 | [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | open |
 | [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | open |
 | [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
-| [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | open |
+| [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | fixed |
 | [A Python feed never leaves a node that refuses it while another thread calls that node](python-busy-client-pins-feed.md) | fixed |
 | [A tenant at its rate limit fires the alert for overload](rate-limit-overload-alert.md) | fixed |
 | [A tenant stops the cluster's backup by taking the name of its hold](reader-takes-backup-hold-name.md) | fixed |
 | [A receipt expired while a stopped node held its rows again](receipt-expires-during-restored-disk.md) | fixed |
 | [`recover` excludes a running node that has a new address](recover-excludes-moved-node.md) | open |
-| [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | open |
+| [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | fixed |
 | [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
 | [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | open |
 | [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | open |
@@ -514,8 +514,8 @@
 | [A take-over shortened a legal hold for all later restores](take-over-shortens-legal-hold.md) | fixed |
 | [After a take-over, a restore returned the history that had been rolled back](take-over-unprotected-writes.md) | fixed |
 | [The tutorial's retention policy removes the members of other channels](tutorial-retention-removes-members.md) | fixed |
-| [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | open |
-| [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | open |
+| [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | fixed |
+| [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | fixed |
 | [TypeScript seals a span under a random name if the name is undefined](typescript-undefined-seal-name.md) | fixed |
 | [One S3 request without a response stops a node's change files for a minute](unanswered-upload-loses-writes.md) | fixed |
 | [One object that cannot be deleted stops the expiry of the others](undeletable-object-stops-expiry.md) | fixed |
@@ -530,7 +530,7 @@
 | [`backup verify` continues in the catalog of an earlier command](verify-continues-in-old-catalog.md) | fixed |
 | [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
 | [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
-| [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | open |
+| [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | fixed |
 | [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | open |
 | [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
 | [A brief forward step of most clocks deletes every earlier backup](clock-step-deletes-backups.md) | fixed |
@@ -573,12 +573,12 @@
 | [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | open |
 | [A former leader of the directory clears the error in the status of backups](deposed-leader-clears-backup-error.md) | fixed |
 | [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
-| [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | open |
+| [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | fixed |
 | [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | open |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | open |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
-| [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | open |
+| [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | fixed |
 | [An S3 server that needs over 10 s for a segment stops all backups](slow-store-stops-ledger.md) | fixed |
 | [A large batch of timestamp keys stops its shard while batches of adds run beside it](stamped-batch-stalls-shard.md) | fixed |
 | [A batch with a timestamp key fails as sealed although its key is not, if it crosses shards](stamped-put-refused-as-sealed.md) | fixed |
@@ -594,3 +594,7 @@
 | [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
 | [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | open |
 | [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | partly fixed |
+| [An import kept the buffers of every file](import-memory-grows-with-files.md) | fixed |
+| [With a paused leader, an import took the shard's last write as the present](import-now-takes-old-time.md) | fixed |
+| [An import let a policy that it named remove the imported rows](import-policy-without-receipts-keeps-running.md) | fixed |
+| [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
