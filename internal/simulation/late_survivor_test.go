@@ -124,3 +124,21 @@ func TestSuspensionOfOneMachineDelaysNoRow(t *testing.T) {
 		assert.Len(t, scenario.history.retention.purges, 1, "seed %d", seed)
 	}
 }
+
+func TestRetentionKeepsItsLagWhenProcessesStopAndStartInAnyOrder(t *testing.T) {
+	t.Parallel()
+	const keep = 3 * time.Minute
+	for seed := range uint64(20) {
+		scenario := startScenario(t, seed, func(parameters *parameters) { parameters.machineCount = founderCount + int(seed%3) })
+		scenario.setRetention(1, 9, keep)
+		scenario.runFor(15 * time.Second)
+		writeTime := scenario.getTime()
+		scenario.putKey(1, 1)
+		for _, index := range scenario.random.Perm(len(scenario.machines)) {
+			scenario.machines[index].kill(drawDuration(scenario.random, time.Minute, 2*time.Minute))
+			scenario.runFor(drawDuration(scenario.random, time.Second, 12*time.Second))
+		}
+		scenario.runFor(writeTime + keep + 2*maxRetentionLag - scenario.getTime())
+		assert.Len(t, scenario.history.retention.purges, 1, "seed %d", seed)
+	}
+}
