@@ -7,7 +7,7 @@
 | [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | fixed |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
-| [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | open |
+| [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | partly fixed |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | fixed |
 | [A backup loaded with `--overwrite` before an import's undo keeps purged rows](backup-overwrite-before-undo.md) | fixed |
 | [A backup brought back the rows that an import had undone](backup-restores-undone-rows.md) | fixed |
@@ -535,7 +535,7 @@
 | [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
 | [A brief forward step of most clocks deletes every earlier backup](clock-step-deletes-backups.md) | fixed |
 | [After a brief forward step of most clocks, the default restore omits later writes](clock-step-freezes-restore-point.md) | fixed |
-| [While timestamps are ahead of the clocks, an unavailable shard does not count as stale](clock-step-hides-stale-span.md) | open |
+| [While timestamps are ahead of the clocks, an unavailable shard does not count as stale](clock-step-hides-stale-span.md) | fixed |
 | [After a forward step of most clocks and a restart, retention removes young rows](clock-step-removes-young-rows.md) | fixed |
 | [Cut links keep the source of a merge, and its rows past the erasure deadline](cut-link-keeps-merged-source.md) | fixed |
 | [A destroyed node keeps a purged bound from being merged away](destroyed-node-blocks-erasure.md) | fixed |
@@ -592,9 +592,11 @@
 | [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | open |
 | [Rows outlived their policy without an alert after a step of the clocks or an outage](late-retention-raises-no-alert.md) | fixed |
 | [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
-| [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | open |
-| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | partly fixed |
+| [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | partly fixed |
+| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | fixed |
 | [An import kept the buffers of every file](import-memory-grows-with-files.md) | fixed |
 | [With a paused leader, an import took the shard's last write as the present](import-now-takes-old-time.md) | fixed |
 | [An import let a policy that it named remove the imported rows](import-policy-without-receipts-keeps-running.md) | fixed |
 | [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
+| [A policy removes rows early if they were written during a step backwards that the directory never learned of](unreported-clock-step-removes-young-rows.md) | open |
+| [After a step forwards, a shorter `--keep` was refused although every base was recent](wall-time-ages-backup-bases.md) | fixed |
