@@ -114,7 +114,13 @@ func (service *Service) getLiveMargin() time.Duration {
 // getLiveStart returns the timestamp of the live files of a round. It lies before their pieces, so that a shard that the
 // node starts to lead can join the stream.
 func (writer *changeWriter) getLiveStart(now hlc.Timestamp) hlc.Timestamp {
-	return max(now.Add(-writer.getLiveMargin()), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp))
+	return max(now.Add(-writer.getLiveMargin()), writer.lastLiveFile.Timestamp, hlc.Timestamp(writer.target.ChangeStartTimestamp),
+		writer.getRecoveryTimestamp())
+}
+
+// getRecoveryTimestamp returns the start of a successor, or zero. Only files that continue a predecessor's begin below it.
+func (service *Service) getRecoveryTimestamp() hlc.Timestamp {
+	return hlc.Timestamp(service.Directory.GetRecoveries().GetLastPlan().GetStartTimestamp())
 }
 
 // runRounds starts at the same times on all nodes, so that the spans are covered equally far.
@@ -229,7 +235,11 @@ func (writer *changeWriter) catchUpSpans(task *task) error {
 	for _, window := range lagging {
 		liveStart = min(liveStart, window.After)
 	}
-	return writer.writeWindows(task, &writer.lastCatchUpFile, liveStart, lagging)
+	err := writer.writeWindows(task, &writer.lastCatchUpFile, liveStart, lagging)
+	if liveStart < writer.getRecoveryTimestamp() { // The take-over's record, which has keys, stays as long as this stream.
+		writer.lastCatchUpFile = repository.FileName{}
+	}
+	return err
 }
 
 func (writer *changeWriter) listLaggingWindows() (lagging []shardWindow, liveStart hlc.Timestamp) {
@@ -268,7 +278,7 @@ func (writer *changeWriter) readProgress(task *task) error {
 	if err != nil {
 		return err
 	}
-	oldest := writer.getOldestStart()
+	oldest, recoveryTimestamp := writer.getOldestStart(), writer.getRecoveryTimestamp()
 	var windows []lsm.ChangeWindow
 	for _, local := range writer.Store.AppendReplicas(nil) {
 		if state := local.GetState(); !local.GetShardID().IsSystem() {
@@ -280,7 +290,7 @@ func (writer *changeWriter) readProgress(task *task) error {
 		_, err := ledger.AddChangeFiles(0)
 		for region := range repository.ListRegions(ledger.State.Catalog, keyspan.Span{}) {
 			for _, readable := range findOverlapping(windows, func(window lsm.ChangeWindow) keyspan.Span { return window.Span }, region.Span) {
-				end := findContinuation(region, uint64(writer.ClusterID), readable.After)
+				end := findContinuation(region, uint64(writer.ClusterID), readable.After, recoveryTimestamp)
 				covered = append(covered, watermark.Span{Span: region.Span.Intersect(readable.Span), Timestamp: end})
 			}
 		}
@@ -293,14 +303,17 @@ func (writer *changeWriter) readProgress(task *task) error {
 }
 
 // findContinuation returns the lowest end of the writer's periods from minTimestamp on, so that the files connect them all.
-// Without one, it returns the end of the change files, which a later base may continue.
-func findContinuation(region *repository.Region, writerID uint64, minTimestamp hlc.Timestamp) hlc.Timestamp {
+// Without one, it continues a predecessor's period, or else returns the end of the change files, which a later base may continue.
+func findContinuation(region *repository.Region, writerID uint64, minTimestamp, recoveryTimestamp hlc.Timestamp) hlc.Timestamp {
 	for _, period := range region.Periods {
 		if end := hlc.Timestamp(period.EndTimestamp); period.WriterID == writerID && end >= minTimestamp {
 			return end
 		}
 	}
-	return hlc.Timestamp(region.GetChangeEnd())
+	if branch := hlc.Timestamp(region.GetBranchTimestamp(writerID)); branch != 0 && branch >= minTimestamp {
+		return branch
+	}
+	return max(hlc.Timestamp(region.GetChangeEnd()), recoveryTimestamp)
 }
 
 // announceProgress records that a file has windows, here and on the other replicas of their shards.

@@ -153,8 +153,10 @@ func (writer *ledgerWriter) publishStatus(roundError error) {
 		if !status.IsFenced {
 			if plans := writer.listPlansSince(status.Repository.WriterClusterId); len(plans) > 0 {
 				start := plans.GetLastPlan().StartTimestamp
-				status.RequestedTimestamp, attachment.ChangeStartTimestamp = max(status.RequestedTimestamp, start), start
-				status.Repository.WriterClusterId = uint64(writer.ClusterID)
+				status.RequestedTimestamp, status.Repository.WriterClusterId = max(status.RequestedTimestamp, start), uint64(writer.ClusterID)
+				if !writer.ledger.HasRecoveredState() {
+					attachment.ChangeStartTimestamp = start
+				}
 			}
 			attachment.Sequence, status.Repository.LedgerTimestamp = writer.ledger.State.Sequence, writer.ledger.State.Summary.LedgerTimestamp
 			attachment.FinishedSyncCount = max(attachment.FinishedSyncCount, writer.finishedSyncCount)

@@ -109,11 +109,8 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.Rollbacks) > 0 }) { // An older node ignores those.
-		const features = "restores of a take-over that has no bases"
-		if failure := task.Directory.CheckGate(version.BackupTakeOvers, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, features); failure != nil {
-			return nil, failure
-		}
+	if failure := task.checkPlanGates(plan); failure != nil {
+		return nil, failure
 	}
 	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
@@ -127,6 +124,18 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 		record.Restore.IsWriterRunning, err = task.observeWriter(source)
 	}
 	return record, err
+}
+
+// checkPlanGates refuses a plan with fields that an older node would ignore.
+func (task *task) checkPlanGates(plan *repository.Plan) *pb.Error {
+	const code = pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED
+	switch {
+	case slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.WriterEnds) > 0 }):
+		return task.Directory.CheckGate(version.SuccessorChanges, code, "restores of a successor that has no bases")
+	case slices.ContainsFunc(plan.Parts, func(part *backuppb.RestorePart) bool { return len(part.Rollbacks) > 0 }):
+		return task.Directory.CheckGate(version.BackupTakeOvers, code, "restores of a take-over that has no bases")
+	}
+	return nil
 }
 
 // checkUnused keeps a restore from closing any shard of a cluster that is in use. Each shard checks again when it closes.

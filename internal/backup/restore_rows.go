@@ -59,7 +59,9 @@ func (step *restoreStep) listPartRequests(parts []*backuppb.RestorePart, spans [
 }
 
 func narrowPart(part *backuppb.RestorePart, span keyspan.Span) *backuppb.RestorePart {
-	return &backuppb.RestorePart{Span: pb.NewSpan(span), Timestamp: part.Timestamp, Base: part.Base, Changes: part.Changes, Rollbacks: part.Rollbacks}
+	return &backuppb.RestorePart{
+		Span: pb.NewSpan(span), Timestamp: part.Timestamp, Base: part.Base, Changes: part.Changes, Rollbacks: part.Rollbacks, WriterEnds: part.WriterEnds,
+	}
 }
 
 // splitAtRows spreads the restore over all nodes. Only a prefix of a visible row's key may become the bound of a shard.

@@ -10,9 +10,12 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // ReportRepository answers a recovery.Request that has backup_attachment. It blocks, and needs no running node.
@@ -113,9 +116,27 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		// Its files and its ledger_timestamp may then have passed purges of the successor, which they lack.
 		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
 		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
+		if version.SuccessorChanges.IsEnabled(task.Directory.GetClusterVersion()) {
+			record.Recovered = describeRecoveries(plans)
+		}
 		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
 			func() error { return task.storeMissingReceipts(added) })
 	})
+}
+
+// describeRecoveries gives each key the timestamp through which all of plans have kept exactly its writes.
+func describeRecoveries(plans recovery.History) *backuppb.RecoveredState {
+	builder := watermark.NewBuilder(hlc.MaxTimestamp)
+	for _, plan := range plans {
+		for _, shard := range plan.ListDataShards() {
+			builder.AddSpan(shard.Shard.GetKeySpan(), hlc.Timestamp(shard.ResolvedThrough))
+		}
+	}
+	recovered := &backuppb.RecoveredState{StartTimestamp: plans.GetLastPlan().StartTimestamp}
+	for _, common := range divideByHolds(keyspan.Span{}, builder.BuildMap()) {
+		recovered.CommonSpans = append(recovered.CommonSpans, &pb.StaleSpan{Span: pb.NewSpan(common.Span), Timestamp: uint64(common.Timestamp)})
+	}
+	return recovered
 }
 
 // IsSettingsMergePending reports whether the cluster has yet to read the legal holds and roles in the ledger of a predecessor.

@@ -29,9 +29,6 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 		}
 	}
 	tracker := newPurgeTracker(state)
-	if key.ShardID.IsSystem() {
-		tracker.systemWrites = newSystemWriteTracker(state)
-	}
 	for index := max(state.AppliedIndex, group.GetBaseIndex()) + 1; index <= log.LastIndex; {
 		entries, err := group.GetEntries(index, log.LastIndex+1, readBytes)
 		if err != nil {
@@ -67,15 +64,14 @@ type purgeTracker struct {
 	prepared, pending, finished map[string]bool
 	uncommitted                 []string
 	undoneIDs                   shard.UndonePurgeIDs
-	// systemWrites is nil for a data shard.
-	systemWrites *systemWriteTracker
+	systemWrites                *systemWriteTracker
 }
 
 func newPurgeTracker(state *shard.State) *purgeTracker {
 	tracker := &purgeTracker{
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
-		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil,
+		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -113,9 +109,7 @@ func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp
 		tracker.observeCommand(command, hlc.Timestamp(timestamp-uint64(len(commands)-1-index)))
 		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
 	}
-	if tracker.systemWrites != nil {
-		tracker.systemWrites.observeEntry(commands, timestamp, isCommitted)
-	}
+	tracker.systemWrites.observeEntry(commands, timestamp, isCommitted)
 	tracker.highestTimestamp = max(tracker.highestTimestamp, timestamp)
 	if isCommitted {
 		tracker.committedTimestamp, tracker.uncommitted = tracker.highestTimestamp, nil
@@ -173,8 +167,6 @@ func (tracker *purgeTracker) getContents() *recoverypb.Contents {
 		CommittedTimestamp: tracker.getKeptTimestamp(), UncommittedPurges: slices.Clone(tracker.uncommitted),
 		UndonePurgeIds: tracker.undoneIDs,
 	}
-	if tracker.systemWrites != nil {
-		tracker.systemWrites.describeWrites(contents)
-	}
+	tracker.systemWrites.describeWrites(contents)
 	return contents
 }

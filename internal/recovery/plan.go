@@ -204,6 +204,7 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 		shards = append(shards, &recoverypb.ShardPlan{
 			Shard: child.Shard, UsableEntry: initialEntry, LastEntry: initialEntry,
 			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges, UndoneEvictionBound: parent.UndoneEvictionBound,
+			ResolvedThrough: parent.ResolvedThrough,
 		})
 	}
 	return shards

@@ -19,9 +19,11 @@ const (
 	recordOverheadBytes = 80
 )
 
-// readChanges adds the records of run that follow the base, up to the part's timestamp.
+// readChanges adds the records of run that follow the base, up to the part's timestamp or the end of the run's writer.
 func (reader *RowReader) readChanges(run *backuppb.Run) error {
-	reached, end := max(run.StartTimestamp, reader.Part.Base.EndTimestamp), min(run.EndTimestamp, reader.Part.Timestamp)
+	writerEnd := getWriterEnd(reader.Part, Stream(run.Stream).GetWriterID())
+	addChange := func(record *rowblock.Record) { reader.addChange(record, hlc.Timestamp(writerEnd)) }
+	reached, end := max(run.StartTimestamp, reader.Part.Base.EndTimestamp), min(run.EndTimestamp, writerEnd)
 	if rollback := FindRollback(reader.Part, end); rollback != nil {
 		end = rollback.StartTimestamp
 	}
@@ -41,7 +43,7 @@ func (reader *RowReader) readChanges(run *backuppb.Run) error {
 					reached = max(reached, piece.EndTimestamp)
 				}
 			}
-			err = cmp.Or(errs[index], VisitRecords(blocks[index], reader.addChange))
+			err = cmp.Or(errs[index], VisitRecords(blocks[index], addChange))
 		}
 	}
 	if err == nil && reached < end {
@@ -89,9 +91,9 @@ func (repository *Repository) readRunPieces(run *backuppb.Run, name FileName) (p
 	return pieces, blocks, nil
 }
 
-func (reader *RowReader) addChange(record *rowblock.Record) {
+func (reader *RowReader) addChange(record *rowblock.Record, writerEnd hlc.Timestamp) {
 	switch {
-	case record.Commit <= hlc.Timestamp(reader.Part.Base.EndTimestamp) || record.Commit > hlc.Timestamp(reader.Part.Timestamp):
+	case record.Commit <= hlc.Timestamp(reader.Part.Base.EndTimestamp) || record.Commit > writerEnd:
 	case FindRollback(reader.Part, uint64(record.Commit)) != nil:
 	case record.Kind == rowblock.RangeDelete:
 		reader.addRangeDelete(record)

@@ -8,14 +8,17 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // Region is a span whose keys are in the same runs.
 type Region struct {
 	Span keyspan.Span
-	// Periods has one element for each base, and for each restore that has taken over, oldest first.
+	// Periods has one element for each base, and for each take-over that continues an earlier period, oldest first.
 	Periods []Period
+	// branches has the periods that begin with a recovery, even those whose change files have yet to reach their start.
+	branches []Period
 	// changes are ordered by their start timestamps.
 	changes []*backuppb.Run
 }
@@ -28,6 +31,13 @@ type Period struct {
 	// If the start state is restored, it is that of previous at the start of rollback, less the purges in rollback.
 	previous *Period
 	rollback *backuppb.Rollback
+	// After a recovery it is instead that of previous at branchTimestamp, with the writer's own changes since then.
+	branchTimestamp uint64
+}
+
+// getChangeStart returns the timestamp after which the changes of the period's writer count.
+func (period Period) getChangeStart() uint64 {
+	return cmp.Or(period.branchTimestamp, period.StartTimestamp)
 }
 
 // IsRestored reports whether the period's writer has not written Base.
@@ -74,6 +84,8 @@ func (region *Region) addRuns(runs []*backuppb.Run, terms terms) {
 	for _, term := range terms {
 		if restored := term.takeOver.GetRestored(); restored != nil {
 			region.addRestoredPeriod(restored, term, terms)
+		} else if term.takeOver.GetRecovered() != nil {
+			region.addRecoveredPeriod(term, terms)
 		}
 		for _, base := range bases {
 			if Stream(base.Stream).GetWriterID() == term.writerID {
@@ -93,9 +105,40 @@ func (region *Region) addRestoredPeriod(restored *backuppb.RestoredState, term t
 	}
 }
 
+// addRecoveredPeriod branches from the newest covered time through which the successor has the writes of a predecessor.
+// It ends the region with the keys that have that time.
+func (region *Region) addRecoveredPeriod(successor term, terms terms) {
+	limit := uint64(hlc.MaxTimestamp)
+	for _, writerID := range terms.listLineage(successor.writerID) {
+		takeOver := terms.findTakeOver(writerID)
+		var common uint64
+		region.Span, common = findFirstTime(region.Span, 0, takeOver.GetRecovered().GetCommonSpans())
+		limit = min(limit, common)
+		if previous, isFound := region.FindPeriod(takeOver.GetPreviousWriterClusterId(), limit); isFound {
+			period := Period{
+				Base: previous.Base, WriterID: successor.writerID, StartTimestamp: successor.takeOver.Recovered.StartTimestamp,
+				previous: &previous, branchTimestamp: min(limit, previous.EndTimestamp),
+			}
+			region.branches = append(region.branches, period)
+			region.addPeriod(period, successor)
+			return
+		}
+	}
+}
+
+// GetBranchTimestamp returns the timestamp from which the change files of the successor writerID continue a predecessor's, or zero.
+func (region *Region) GetBranchTimestamp(writerID uint64) uint64 {
+	for _, period := range region.branches {
+		if period.WriterID == writerID {
+			return period.branchTimestamp
+		}
+	}
+	return 0
+}
+
 // addPeriod continues period as far as the changes of term reach.
 func (region *Region) addPeriod(period Period, term term) {
-	period.WriterID, period.EndTimestamp = term.writerID, period.StartTimestamp
+	period.WriterID, period.EndTimestamp = term.writerID, period.getChangeStart()
 	for run := range region.listChanges(period) {
 		period.EndTimestamp = run.EndTimestamp
 	}
@@ -108,7 +151,7 @@ func (region *Region) addPeriod(period Period, term term) {
 // listChanges yields runs of the period's writer that continue its start without a gap. They may overlap in time.
 func (region *Region) listChanges(period Period) iter.Seq[*backuppb.Run] {
 	return func(yield func(*backuppb.Run) bool) {
-		reached := period.StartTimestamp
+		reached := period.getChangeStart()
 		for _, run := range region.changes {
 			if run.StartTimestamp <= reached && reached < run.EndTimestamp && Stream(run.Stream).GetWriterID() == period.WriterID {
 				reached = run.EndTimestamp
@@ -123,12 +166,15 @@ func (region *Region) listChanges(period Period) iter.Seq[*backuppb.Run] {
 // makePart returns the files for the keys span of the region, at a timestamp that period covers.
 func (region *Region) makePart(span keyspan.Span, period Period, timestamp uint64) *backuppb.RestorePart {
 	part := &backuppb.RestorePart{Span: pb.NewSpan(span), Base: period.Base}
-	if period.IsRestored() {
+	if period.branchTimestamp != 0 {
+		part = region.makePart(span, *period.previous, period.branchTimestamp)
+		part.WriterEnds = append(part.WriterEnds, &backuppb.WriterEnd{WriterClusterId: period.previous.WriterID, Timestamp: period.branchTimestamp})
+	} else if period.IsRestored() {
 		part = region.makePart(span, *period.previous, period.rollback.StartTimestamp)
 		part.Rollbacks = append(part.Rollbacks, period.rollback)
 	}
 	part.Timestamp = timestamp
-	covered := period.StartTimestamp
+	covered := period.getChangeStart()
 	for run := range region.listChanges(period) {
 		if covered < timestamp {
 			part.Changes = append(part.Changes, run)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -195,7 +197,8 @@ func (plan *Plan) appendPart(part *backuppb.RestorePart) {
 	if len(plan.Parts) > 0 {
 		last = plan.Parts[len(plan.Parts)-1]
 	}
-	if last.GetBase() != part.Base || last.Timestamp != part.Timestamp || !slices.EqualFunc(last.Rollbacks, part.Rollbacks, hasSameTimes) {
+	if last.GetBase() != part.Base || last.Timestamp != part.Timestamp || !slices.EqualFunc(last.Rollbacks, part.Rollbacks, hasSameTimes) ||
+		!slices.EqualFunc(last.WriterEnds, part.WriterEnds, isSameWriterEnd) {
 		plan.Parts = append(plan.Parts, part)
 		return
 	}
@@ -209,6 +212,18 @@ func (plan *Plan) appendPart(part *backuppb.RestorePart) {
 
 func hasSameTimes(left, right *backuppb.Rollback) bool {
 	return left.StartTimestamp == right.StartTimestamp && left.EndTimestamp == right.EndTimestamp
+}
+
+func isSameWriterEnd(left, right *backuppb.WriterEnd) bool { return proto.Equal(left, right) }
+
+// getWriterEnd returns the highest commit timestamp of the changes of writerID that part has.
+func getWriterEnd(part *backuppb.RestorePart, writerID uint64) uint64 {
+	for _, end := range part.WriterEnds {
+		if end.WriterClusterId == writerID {
+			return end.Timestamp
+		}
+	}
+	return part.Timestamp
 }
 
 // FindRollback returns the rollback of part that has commit, or nil.

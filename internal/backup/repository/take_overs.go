@@ -63,6 +63,21 @@ func (listed terms) findByWriter(writerID uint64) *term {
 	return nil
 }
 
+// findTakeOver returns the record of writerID, or nil.
+func (listed terms) findTakeOver(writerID uint64) *backuppb.TakeOver {
+	if found := listed.findByWriter(writerID); found != nil {
+		return found.takeOver
+	}
+	return nil
+}
+
+// HasRecoveredState reports whether the change files of the ledger's writer may continue those of a predecessor.
+func (ledger *Ledger) HasRecoveredState() bool {
+	return slices.ContainsFunc(ledger.State.Catalog.TakeOvers, func(takeOver *backuppb.TakeOver) bool {
+		return takeOver.WriterClusterId == ledger.State.Summary.WriterClusterId && takeOver.Recovered != nil
+	})
+}
+
 // findWriter returns the writer to which timestamp belongs, or zero.
 func (listed terms) findWriter(timestamp uint64) uint64 {
 	for _, next := range listed {
