@@ -10,7 +10,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
@@ -112,7 +111,7 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	if failure := task.checkPlanGates(plan); failure != nil {
 		return nil, failure
 	}
-	record.Restore.TakeOver, record.Restore.State = request.TakeOver, restoreClosing
+	record.Restore.TakeOver, record.Restore.State, record.LedgerSequence = request.TakeOver, restoreClosing, source.State.Sequence
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
 	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
 	err = task.probeNodes(source.url, source.GetID())
@@ -158,8 +157,9 @@ func (task *task) checkUnused() error {
 type restoreStep struct {
 	*task
 	// record is the setting at the start of the attempt.
-	record *backuppb.RestoreRecord
-	source *source
+	record   *backuppb.RestoreRecord
+	source   *source
+	progress shardProgress
 	// reportTime is the monotonic time from which progress is stored again.
 	reportTime time.Duration
 }
@@ -189,20 +189,25 @@ func (task *task) advanceRestore() {
 
 func (step *restoreStep) runState() (err error) {
 	restore := step.record.Restore
-	if restore.State == restoreOpening {
-		err = step.removePlan(step.record)
-	}
-	switch {
-	case err != nil:
-	case restore.State == restoreOpening && step.record.Timestamp == 0:
-		return step.openShards(restoreCancelled)
-	case restore.State < restoreOpening && step.record.ClusterId != uint64(step.ClusterID): // A recovery may have lost any of its writes.
+	isCancelling := restore.State == restoreOpening && step.record.Timestamp == 0
+	if _, planError := step.readStaleSpans(); step.record.ClusterId != uint64(step.ClusterID) && !isCancelling &&
+		(restore.State < restoreOpening || planError == nil) { // A recovery may have lost any of its writes.
 		return step.updateRecord(func(record *backuppb.RestoreRecord) {
 			record.ClusterId, record.FinishedSpans, record.Restore.State = uint64(step.ClusterID), nil, restoreClosing
 			record.Restore.RestoredRowCount, record.Restore.RestoredRowBytes = 0, 0
 		})
-	case restore.State == restoreClosing:
-		err = step.logRestore(&shardpb.Restore{Id: step.record.Id, Step: shardpb.Restore_STEP_CLOSE, Span: pb.NewSpan(keyspan.Span{})})
+	} else if restore.State == restoreOpening {
+		err = step.removePlan(step.record)
+	}
+	switch {
+	case err != nil:
+	case isCancelling:
+		return step.openShards(restoreCancelled)
+	default:
+		err = step.surveyProgress()
+	}
+	if err == nil && restore.State == restoreClosing {
+		_, err = step.logInTargetSpans(&shardpb.Restore{Id: step.record.Id, Step: shardpb.Restore_STEP_CLOSE, Span: pb.NewSpan(keyspan.Span{})})
 	}
 	if err == nil {
 		step.source, err = step.loadSource(restore.Source.Url, step.record.RepositoryId)
@@ -228,11 +233,6 @@ func runInOrder(operations ...func() error) (err error) {
 	for index := 0; index < len(operations) && err == nil; index++ {
 		err = operations[index]()
 	}
-	return err
-}
-
-func (task *task) logRestore(command *shardpb.Restore) error {
-	_, err := awaitResult(task, func(done func(hlc.Timestamp, *pb.Error)) { task.Coordinator.LogRestore(command, done) })
 	return err
 }
 
@@ -269,15 +269,13 @@ func (step *restoreStep) finishState() error { return step.updateRecord(enterNex
 
 // finishRows chooses one GC threshold for all shards. With their own, a merge would raise a shard's threshold above recent reads.
 func (step *restoreStep) finishRows() error {
-	latest, err := awaitResult(step.task, func(done func(hlc.Timestamp, *pb.Error)) {
-		step.Coordinator.LogRestore(newAddCommand(step.record, keyspan.Span{}), done)
-	})
+	latest, err := step.logInTargetSpans(newAddCommand(step.record, keyspan.Span{}))
 	if err != nil {
 		return err
 	}
 	return step.updateRecord(func(record *backuppb.RestoreRecord) {
 		enterNextState(record)
-		record.RowsTimestamp = uint64(latest)
+		record.RowsTimestamp = uint64(max(latest, step.progress.highestTimestamp))
 	})
 }
 
@@ -312,7 +310,8 @@ func (step *restoreStep) fixLedger() error {
 	if err == nil {
 		err = runInOrder(step.checkNoLegalHolds, describeLedger)
 	}
-	if err == nil && step.record.Restore.TakeOver { // A third cluster may have taken over from this one since the step began.
+	// A third cluster may have taken over from this one since the step began.
+	if err == nil && step.record.Restore.TakeOver && !step.hasPredecessorServed() {
 		err = runInOrder(step.confirmState, func() error { return step.fenceWriter(plan) })
 	}
 	if err == nil && ledger.State.Sequence > sequence+1 {
@@ -323,7 +322,10 @@ func (step *restoreStep) fixLedger() error {
 	}
 	return step.updateRecord(func(record *backuppb.RestoreRecord) {
 		enterNextState(record)
-		record.Restore.LedgerTimestamp, record.LedgerSequence = ledger.State.Summary.LedgerTimestamp, ledger.State.Sequence
+		// The shards that are open lack the purges that another cluster has added to the ledger since.
+		if len(step.progress.completedSpans) == 0 || record.Restore.TakeOver || record.LedgerSequence == 0 {
+			record.Restore.LedgerTimestamp, record.LedgerSequence = ledger.State.Summary.LedgerTimestamp, ledger.State.Sequence
+		}
 		record.Timestamp, record.RequestTimestampBound = uint64(ledger.GetHighestTimestamp()+1), ledger.State.Summary.RequestTimestampBound
 		record.Restore.PartialBatchCount, record.Restore.PartialBatchIds = listed.PartialBatchCount, listed.PartialBatchIds
 		record.Restore.ShortenedHoldCount, record.Restore.ShortenedHolds = listed.ShortenedHoldCount, listed.ShortenedHolds
@@ -333,12 +335,16 @@ func (step *restoreStep) fixLedger() error {
 	})
 }
 
-// openShards expires the requests that have waited for the shards: a named purge among them has read its name before the ledger's arrived.
+// newOpenCommand expires the requests that have waited for the shards: a named purge among them has read its name before the ledger's arrived.
+func newOpenCommand(record *backuppb.RestoreRecord, rowsTimestamp uint64) *shardpb.Restore {
+	return &shardpb.Restore{
+		Id: record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}), AfterTimestamp: rowsTimestamp,
+		Timestamp: record.Timestamp, RequestThreshold: max(record.RequestTimestampBound, rowsTimestamp),
+	}
+}
+
 func (step *restoreStep) openShards(finalState pb.RestoreState) error {
-	err := step.logRestore(&shardpb.Restore{
-		Id: step.record.Id, Step: shardpb.Restore_STEP_OPEN, Span: pb.NewSpan(keyspan.Span{}), AfterTimestamp: step.record.RowsTimestamp,
-		Timestamp: step.record.Timestamp, RequestThreshold: max(step.record.RequestTimestampBound, step.record.RowsTimestamp),
-	})
+	_, err := step.logInTargetSpans(newOpenCommand(step.record, step.record.RowsTimestamp))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // receiptBatchBytes limits the receipts that one write restores.
@@ -38,7 +39,6 @@ func selectHolds(holds []*pb.Hold, span keyspan.Span, plan *repository.Plan) (se
 	return selected
 }
 
-// copyHolds also gives the held keys shards of their own, and lowers their GC thresholds.
 func (step *restoreStep) copyHolds() error {
 	plan, err := step.makePlan()
 	if err != nil {
@@ -54,20 +54,29 @@ func (step *restoreStep) copyHolds() error {
 	err = step.awaitCall(func(done func(*pb.Error)) {
 		step.Purges.Holds.RestoreHolds(holds, func() *pb.Error { return step.checkState(step.restore) }, done)
 	})
-	held := mapHolds(step.Purges.Holds.ListLegalHolds())
-	if err != nil || len(held.Lagging) == 0 {
+	if err != nil {
 		return err
+	}
+	return step.markHeldShards()
+}
+
+// markHeldShards gives the held keys shards of their own, and lowers their GC thresholds.
+func (step *restoreStep) markHeldShards() error {
+	held, targets := step.mapRestoredHolds(), step.listTargetSpans()
+	held.Lagging = slices.DeleteFunc(held.Lagging, func(region watermark.Span) bool { return len(findOverlapping(targets, getOwnSpan, region.Span)) == 0 })
+	if len(held.Lagging) == 0 {
+		return nil
 	}
 	var bounds [][]byte
 	for _, region := range held.Lagging {
 		bounds = append(bounds, region.Start, region.End)
 	}
-	err = step.splitShards(bounds)
+	err := step.splitShards(bounds)
 	for _, region := range held.Lagging {
 		if err == nil {
 			command := newAddCommand(step.record, region.Span)
 			command.Timestamp, command.IsHeld = uint64(region.Timestamp), true
-			err = step.logRestore(command)
+			_, err = step.logInTargetSpans(command)
 		}
 	}
 	if err != nil {
@@ -223,7 +232,7 @@ func logRules[Rule spanRule](step *restoreStep, rules []Rule, setRules func(*sha
 		}
 		command := newAddCommand(step.record, shardpb.GetHull(shardpb.MergeSpans(spans)))
 		setRules(command, batch)
-		err := step.logRestore(command)
+		_, err := step.logInTargetSpans(command)
 		if err != nil {
 			return err
 		}
@@ -265,6 +274,12 @@ func (step *restoreStep) attachSource() error {
 		return nil
 	}
 	ledger := step.source.Ledger
+	if step.hasPredecessorServed() { // This is the attachment that the directory has lost. Its sequence makes the successor merge the settings.
+		attachment := step.newAttachment(step.source.url, ledger)
+		attachment.Sequence, attachment.Status.Repository.WriterClusterId = 0, ledger.State.Summary.WriterClusterId
+		attachment.Status.Repository.LedgerTimestamp = min(ledger.State.Summary.LedgerTimestamp, step.record.Restore.LedgerTimestamp)
+		return step.replaceSetting(attachmentSetting, shardpb.MustMarshal(attachment))
+	}
 	segment, isWriter := &backuppb.Segment{Summary: proto.CloneOf(ledger.State.Summary)}, step.ownsLedger(ledger)
 	segment.Summary.WriterClusterId, segment.Summary.AppendToken = uint64(step.ClusterID), 0
 	step.addRowsTimestamp(segment)

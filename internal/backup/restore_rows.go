@@ -20,6 +20,9 @@ const minNodeShardCount = 4
 // runWithProgress is runRequests, but periodically and finally stores the result of addProgress.
 func (step *restoreStep) runWithProgress(work *dispatcher, requests []*backuppb.WorkRequest, addProgress func(*backuppb.RestoreRecord)) error {
 	storeProgress := func() error {
+		if step.record.Restore.State == restoreComplete { // The record describes the first run.
+			return nil
+		}
 		step.reportTime = step.Loop.GetMonotonicTime() + step.Tuning.LedgerInterval/2
 		return step.updateRecord(func(record *backuppb.RestoreRecord) {
 			addProgress(record)
@@ -42,7 +45,7 @@ func (step *restoreStep) runWithProgress(work *dispatcher, requests []*backuppb.
 
 // listPartRequests returns a request for each piece of parts that is in spans and has the same holds.
 func (step *restoreStep) listPartRequests(parts []*backuppb.RestorePart, spans []keyspan.Span) (requests []*backuppb.WorkRequest) {
-	held := mapHolds(step.Purges.Holds.ListLegalHolds())
+	held := step.mapRestoredHolds()
 	for _, part := range parts {
 		for _, span := range findOverlapping(spans, getOwnSpan, getPartSpan(part)) {
 			for _, region := range divideByHolds(span.Intersect(getPartSpan(part)), held) {
@@ -82,7 +85,7 @@ func (step *restoreStep) splitAtRows() error {
 			firstParts, byteCount = append(firstParts, plan.Parts[index]), 0
 		}
 	}
-	requests := step.listPartRequests(firstParts, []keyspan.Span{{}})
+	requests := step.listPartRequests(firstParts, step.listTargetSpans())
 	for _, request := range requests {
 		request.FindFirstKey, request.RestoreRows, request.HoldTimestamp = request.RestoreRows, nil, 0
 	}
@@ -134,7 +137,7 @@ func (step *restoreStep) copyRows() error {
 		next.RestoreRows = narrowPart(part, keyspan.Span{Start: run.Span.End, End: part.Span.End})
 		return next
 	}
-	requests := step.listPartRequests(plan.Parts, subtractSpans([]keyspan.Span{{}}, finished))
+	requests := step.listPartRequests(plan.Parts, subtractSpans(step.listTargetSpans(), finished))
 	return step.runWithProgress(work, requests, func(record *backuppb.RestoreRecord) {
 		finished = keyspan.Merge(finished)
 		if progress := (&backuppb.RestoreRecord{FinishedSpans: pb.NewSpans(finished)}); progress.SizeVT() < directory.MaxSettingBytes/2 {

@@ -93,7 +93,8 @@ type Service struct {
 	// attachment and restore are the node's immutable copies of the settings. Each is nil while its setting is unset.
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
-	isDriving  bool
+	// Each of these is set while the task driveCluster or checkEndedRestore runs.
+	isDriving, isCheckingRestore bool
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
 	writeMonitor    writeMonitor
@@ -176,6 +177,10 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 		if !service.isDriving {
 			service.isDriving = true
 			service.Loop.Post(func() { service.startTask((*task).driveCluster) })
+		}
+		if !service.isCheckingRestore && service.needsRestoreCheck() {
+			service.isCheckingRestore = true
+			service.Loop.Post(func() { service.startTask((*task).checkEndedRestore) })
 		}
 		if !service.writeMonitor.isRunning {
 			service.writeMonitor.isRunning = true

@@ -59,10 +59,23 @@ func (handler *shardHandler) surveyShard() {
 				HasDeletesOrRules: state.HasDeletesOrRules() || machine.GetTree().HasVersions(),
 				HasNoSeals:        state.Seals == nil, HasNoPolicies: state.Retention == nil,
 			}
+			describeRestore(response.Survey, state)
 			return response
 		})
 	}
 	handler.coordinator.options.Store.WaitForTimestamp(handler.shardID, keyspan.FromKey(handler.request.Key), timestamp, onReached)
+}
+
+func describeRestore(survey *coordinatorpb.ShardSurvey, state *shard.State) {
+	switch {
+	case state.IsRestoring():
+		survey.ActiveRestoreId = state.Restore.Id
+		if state.Restore.IsHeld {
+			survey.RestoreHoldTimestamp = uint64(state.GCThreshold)
+		}
+	case state.Restore.GetTimestamp() != 0: // A cancelled restore sets none.
+		survey.CompletedRestoreId = state.Restore.Id
+	}
 }
 
 // ruleVersion identifies immutable shard.SpanRules without retaining them.

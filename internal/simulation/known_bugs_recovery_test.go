@@ -13,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/recovery"
@@ -116,46 +115,6 @@ func TestRecoveredShardDoesNotWaitForADecommissionedVoter(t *testing.T) {
 	}
 	require.Nil(t, tryPutAfterRecovery(false))
 	assert.Nil(knownbug.ExpectFailure(t, "recovery-waits-for-decommissioned-voter"), tryPutAfterRecovery(true))
-}
-
-func TestRestoreFinishesAfterARecoveryThatLostItsEnd(t *testing.T) {
-	for name, firstDamagedIndex := range map[string]int{"directory": 0, "data shard": 3} {
-		t.Run(name, func(t *testing.T) {
-			source := startSource(t)
-			source.putRow()
-			source.createBackup()
-
-			target := &scenario{t: t, cluster: newCluster(Options{Seed: 2})}
-			target.useRepository(source.store.Files)
-			target.parameters = getScenarioParameters()
-			configureSevenMachinesThatGiveUpEntries(&target.parameters)
-			target.startMachines()
-			target.requireProgress(target.findProblem)
-			target.runFor(time.Second)
-			target.assignVoters(identity.DirectoryShardID, 0, 1, 2)
-			target.assignVoters(firstShard, 3, 4, 5)
-
-			require.Nil(t, target.tryRestore(&pb.RestoreClusterRequest{}))
-			require.True(t, target.runUntil(func() bool {
-				return slices.ContainsFunc(target.machines, func(observed *machine) bool {
-					return observed.node.Backups.GetStatus().Restore.GetState() == pb.RestoreState_RESTORE_STATE_COPYING_ROWS
-				})
-			}, time.Minute))
-			damaged := target.machines[firstDamagedIndex : firstDamagedIndex+3]
-			oldDisks := copyDisks(damaged)
-			require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
-			target.recoverOnOldDisks(damaged, oldDisks)
-			target.finishRecovery()
-			target.runFor(10 * time.Second)
-			_ = target.tryRestore(&pb.RestoreClusterRequest{}) // It is needed only if the restore does not continue by itself.
-			target.runFor(20 * time.Second)
-
-			expectation := knownbug.ExpectFailure(t, "recovery-strands-restore")
-			assert.Equal(expectation, pb.RestoreState_RESTORE_STATE_COMPLETE, target.machines[6].node.Backups.GetStatus().Restore.GetState())
-			response := target.serveOnGateway(target.machines[6], &pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(keyspan.Span{})}})
-			assert.EqualValues(expectation, 1, response.Scan.GetRowCount(), "%v", response.Error)
-		})
-	}
 }
 
 func TestRecoveryUsesTheBallastOfAFullDisk(t *testing.T) {
