@@ -59,7 +59,7 @@ func (writer *changeWriter) checkNoCopy(task *task, opened *repository.Repositor
 		return err
 	})
 	isAhead := func() bool { return sequence > writer.attachment.GetAppendSequence() }
-	if err == nil && isAhead() && writer.trySyncAttachment(task) && isAhead() {
+	if err == nil && isAhead() && task.trySyncAttachment() && isAhead() {
 		err = repository.ErrConflict
 	}
 	writer.isOriginal = err == nil
@@ -67,11 +67,11 @@ func (writer *changeWriter) checkNoCopy(task *task, opened *repository.Repositor
 }
 
 // trySyncAttachment waits for at most one round.
-func (writer *changeWriter) trySyncAttachment(task *task) (isSynced bool) {
+func (task *task) trySyncAttachment() (isSynced bool) {
 	_ = task.awaitCall(func(done func(*pb.Error)) {
 		finish := sync.OnceFunc(func() { done(nil) })
-		writer.Loop.Schedule(writer.getInterval(), finish)
-		writer.Directory.SyncSetting(attachmentSetting, func(failure *pb.Error) {
+		task.Loop.Schedule(task.getInterval(), finish)
+		task.Directory.SyncSetting(attachmentSetting, func(failure *pb.Error) {
 			isSynced = failure == nil
 			finish()
 		})

@@ -38,6 +38,11 @@ const (
 	// DefaultBytesPerSecond is the default of Tuning.BytesPerSecond.
 	DefaultBytesPerSecond = 128 << 20
 
+	// DefaultLedgerInterval is the default of Tuning.LedgerInterval.
+	DefaultLedgerInterval = 2 * time.Second
+	// WriterPauseIntervalCount is the number of ledger intervals within which a running writer changes its repository.
+	WriterPauseIntervalCount = idleRoundCount + 2
+
 	filePageCount, runFileCount = 16, 16
 )
 
@@ -87,14 +92,18 @@ type Stats struct {
 // Service is one node's part of backup and restore. It belongs to the node's loop.
 type Service struct {
 	Options
+	// OnReplaced, unless it is nil, runs on the loop in each round once the repository shows that a recovery has founded successorID
+	// without this node. It is set before the loop runs.
+	OnReplaced func(successorID uint64)
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  map[*task]struct{}
 	// attachment and restore are the node's immutable copies of the settings. Each is nil while its setting is unset.
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
-	// Each of these is set while the task driveCluster or checkEndedRestore runs.
-	isDriving, isCheckingRestore bool
+	// Each of these is set while the task driveCluster, checkEndedRestore or watchSuccession runs.
+	isDriving, isCheckingRestore, isWatchingSuccession bool
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
 	writeMonitor    writeMonitor
@@ -120,7 +129,7 @@ type Service struct {
 func New(options Options) *Service {
 	tuning := &options.Tuning
 	tuning.BytesPerSecond, tuning.PageBytes = cmp.Or(tuning.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(tuning.PageBytes, 1<<20)
-	tuning.LedgerInterval, tuning.CheckpointInterval = cmp.Or(tuning.LedgerInterval, 2*time.Second), cmp.Or(tuning.CheckpointInterval, 128)
+	tuning.LedgerInterval, tuning.CheckpointInterval = cmp.Or(tuning.LedgerInterval, DefaultLedgerInterval), cmp.Or(tuning.CheckpointInterval, 128)
 	tuning.WorkTimeout = cmp.Or(tuning.WorkTimeout, 10*time.Minute)
 	if tuning.OpenStore == nil {
 		tuning.OpenStore = objectstore.Open
@@ -181,6 +190,10 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 		if !service.isCheckingRestore && service.needsRestoreCheck() {
 			service.isCheckingRestore = true
 			service.Loop.Post(func() { service.startTask((*task).checkEndedRestore) })
+		}
+		if !service.isWatchingSuccession {
+			service.isWatchingSuccession = true
+			service.Loop.Post(func() { service.startTask((*task).watchSuccession) })
 		}
 		if !service.writeMonitor.isRunning {
 			service.writeMonitor.isRunning = true

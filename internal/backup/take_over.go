@@ -92,7 +92,7 @@ func (task *task) observeWriter(source *source) (isRunning bool, err error) {
 		return false, nil
 	}
 	sequence, fileCount := source.State.Sequence, sumChangeSequences(source.State.Catalog)
-	for roundCount := 0; roundCount < idleRoundCount+2 && !isRunning && err == nil; roundCount++ {
+	for roundCount := 0; roundCount < WriterPauseIntervalCount && !isRunning && err == nil; roundCount++ {
 		task.sleep(task.Tuning.LedgerInterval)
 		err = task.runBlocking(func() error {
 			headSequence, err := source.ReadHeadSequence()

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/recovery"
@@ -145,6 +146,15 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 				return context.DeadlineExceeded
 			}
 			return nil
+		},
+		WaitForWriter: func() error {
+			const pause = backup.WriterPauseIntervalCount * backup.DefaultLedgerInterval
+			app.printProgress("Watching the backup repository for %s, in case missing nodes still serve.", pause)
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
 		},
 	})
 	switch {

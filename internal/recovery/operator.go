@@ -23,6 +23,8 @@ type Operator struct {
 	SendRequest func(addresses []string, request *Request) []*Report
 	// WaitForRetry pauses before a starting node is asked again. An error ends the run.
 	WaitForRetry func() error
+	// WaitForWriter pauses until a running cluster would have changed its backup repository. An error ends the run.
+	WaitForWriter func() error
 }
 
 // Survey is the state of the nodes that a recovery would make its members.
@@ -234,7 +236,7 @@ func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*P
 	}
 	plan, err := MakePlan(reports, successorID)
 	if err == nil {
-		err = operator.addBackupToPlan(plan, reports)
+		err = operator.addBackupToPlan(plan, reports, len(survey.ListMissingNodes()) > 0)
 	}
 	if err != nil {
 		return nil, err

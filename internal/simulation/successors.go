@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/recovery"
@@ -88,14 +89,28 @@ func (machine *machine) handleRecoveryRequest(request *recovery.Request) *recove
 	return next.MakeReport()
 }
 
+// freezeReplacedNode does what the server does, outside the loop of process.
+func (machine *machine) freezeReplacedNode(process *simenv.Process) {
+	machine.cluster.world.Schedule(0, func() {
+		if machine.process == process {
+			machine.handleRecoveryRequest(&recovery.Request{ClusterId: uint64(machine.recovery.GetClusterID()), Freeze: true})
+		}
+	})
+}
+
 // newOperator returns an operator that reaches machines. It calls wait, which reports whether the run continues, before each call.
 func (cluster *cluster) newOperator(machines []*machine, wait func(time.Duration) bool) *recovery.Operator {
-	operator := &recovery.Operator{WaitForRetry: func() error {
-		if !wait(recoveryCallDelay) {
-			return errors.New("the run has ended")
+	makeWait := func(delay time.Duration) func() error {
+		return func() error {
+			if !wait(delay) {
+				return errors.New("the run has ended")
+			}
+			return nil
 		}
-		return nil
-	}}
+	}
+	operator := &recovery.Operator{
+		WaitForRetry: makeWait(recoveryCallDelay), WaitForWriter: makeWait(backup.WriterPauseIntervalCount * cluster.backupTuning.LedgerInterval),
+	}
 	for _, machine := range machines {
 		operator.Endpoints = append(operator.Endpoints, machine.getAddress())
 	}

@@ -108,6 +108,16 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	return report, nil
 }
 
+// FreezeReplacedNode stops the replicas of a node that successorID has excluded, also across restarts. It blocks on I/O.
+func (server *Server) FreezeReplacedNode(successorID uint64) {
+	clusterID := uint64(server.GetRecoveryState().GetClusterID())
+	server.Logger.Error("the backup repository shows that a recovery has replaced this node's cluster, so the node freezes; "+
+		"empty its data directory, and join the successor", "cluster_id", clusterID, "successor_id", successorID)
+	if _, err := server.recovery.handleRequest(&recovery.Request{ClusterId: clusterID, Freeze: true}); err != nil {
+		server.Logger.Error("the node cannot freeze", "error", err)
+	}
+}
+
 // handleRequest returns no report if the node keeps running.
 func (service *recoveryService) handleRequest(request *recovery.Request) (*recovery.Report, error) {
 	service.mutex.Lock()
