@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -169,4 +170,10 @@ func findLowestTimestamp(plan *repository.Plan) uint64 {
 		}
 	}
 	return lowest
+}
+
+// LacksRestoreRecord reports whether a restore has opened the shard with state, and the node has yet to receive its record.
+// If a recovery has followed the restore, the directory may have lost that record for good.
+func (service *Service) LacksRestoreRecord(state *shard.State) bool {
+	return state.Restore.GetId() > service.restore.GetId() && hlc.Timestamp(state.Restore.GetTimestamp()) > service.getRecoveryTimestamp()
 }

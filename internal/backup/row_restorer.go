@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
@@ -27,14 +28,31 @@ type rowRestorer struct {
 	*task
 	record *backuppb.RestoreRecord
 	reader *repository.RowReader
-	// requestIDs has those of the purges whose range deletes a held part can have in its files, by commit timestamp.
-	requestIDs map[hlc.Timestamp]tombstone.RequestID
+	// heldPurges has the range deletes that a held part can have in its files.
+	heldPurges purgeIndex
 	// lastEnd ends the last command. The bounds come from restored keys, so that no purged key reaches a log.
 	lastEnd []byte
 	// activeCount is the number of commands in progress, and onResult resumes the task if it waits for one.
 	activeCount int
 	onResult    func(*pb.Error)
 	err         error
+}
+
+// purgeIndex has the deletes of receipts by commit timestamp. Purges of different shards can have the same one.
+type purgeIndex map[hlc.Timestamp][]tombstone.Tombstone
+
+func (index purgeIndex) addReceipt(receipt *shardpb.Receipt, span keyspan.Span) {
+	commit := hlc.Timestamp(receipt.CommitTimestamp)
+	index[commit] = appendTombstones(index[commit], receipt, span)
+}
+
+// findID returns the request ID of the purge to which stored, a range delete of a file, belongs. It is zero without a receipt.
+func (index purgeIndex) findID(stored tombstone.Tombstone) tombstone.RequestID {
+	candidates := index[stored.Commit]
+	if offset := slices.IndexFunc(candidates, func(next tombstone.Tombstone) bool { return next.Span.Overlaps(stored.Span) }); offset >= 0 {
+		return candidates[offset].ID
+	}
+	return tombstone.RequestID{}
 }
 
 // visitPurges passes the cluster's receipts that overlap part to visit, unless they precede both its times and holdTimestamp.
@@ -54,12 +72,14 @@ func (task *task) visitPurges(part *backuppb.RestorePart, holdTimestamp uint64, 
 
 // openPart reads the purges from the cluster's receipts, which are the ledger's by now.
 func (task *task) openPart(opened *repository.Repository, request *backuppb.WorkRequest, part *backuppb.RestorePart) (*rowRestorer, error) {
-	restorer := &rowRestorer{task: task, record: request.Record, requestIDs: map[hlc.Timestamp]tombstone.RequestID{}}
+	restorer := &rowRestorer{task: task, record: request.Record, heldPurges: purgeIndex{}}
 	query := repository.RowQuery{
 		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: changePageCount * task.Tuning.PageBytes,
 	}
 	err := task.visitPurges(part, request.HoldTimestamp, func(receipt *shardpb.Receipt, isApplied bool) {
-		restorer.requestIDs[hlc.Timestamp(receipt.CommitTimestamp)] = shardpb.ConvertRequestID(receipt.Id)
+		if request.HoldTimestamp != 0 {
+			restorer.heldPurges.addReceipt(receipt, getPartSpan(part))
+		}
 		if isApplied || receipt.CommitTimestamp > part.Timestamp && !isPurgeNamed(request.Record.Restore.Source, receipt) {
 			query.Purges = appendTombstones(query.Purges, receipt, getPartSpan(part))
 		}
@@ -133,7 +153,7 @@ func (task *task) restoreRows(opened *repository.Repository, request *backuppb.W
 	getBytes := func(next tombstone.Tombstone) int { return len(next.Span.Start) + len(next.Span.End) + 64 }
 	for batch := range divideBatches(reader.ListHeldTombstones(), getBytes, task.Tuning.PageBytes) {
 		for index, next := range batch {
-			batch[index].ID = cmp.Or(next.ID, restorer.requestIDs[next.Commit])
+			batch[index].ID = cmp.Or(next.ID, restorer.heldPurges.findID(next))
 		}
 		command := restorer.newCommand(reader.Span)
 		command.Tombstones = tombstone.AppendEncoded(nil, batch)

@@ -102,8 +102,8 @@ type Service struct {
 	// attachment and restore are the node's immutable copies of the settings. Each is nil while its setting is unset.
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
-	// Each of these is set while the task driveCluster, checkEndedRestore or watchSuccession runs.
-	isDriving, isCheckingRestore, isWatchingSuccession bool
+	// Each of these is set while its task runs.
+	isDriving, isCheckingRestore, isWatchingSuccession, isAnnouncingRestore bool
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
 	writeMonitor    writeMonitor
@@ -183,23 +183,23 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 			return
 		}
 		*destination = value
-		if !service.isDriving {
-			service.isDriving = true
-			service.Loop.Post(func() { service.startTask((*task).driveCluster) })
-		}
-		if !service.isCheckingRestore && service.needsRestoreCheck() {
-			service.isCheckingRestore = true
-			service.Loop.Post(func() { service.startTask((*task).checkEndedRestore) })
-		}
-		if !service.isWatchingSuccession {
-			service.isWatchingSuccession = true
-			service.Loop.Post(func() { service.startTask((*task).watchSuccession) })
-		}
-		if !service.writeMonitor.isRunning {
-			service.writeMonitor.isRunning = true
-			service.Loop.Post(func() { service.startTask((*task).monitorWrites) })
+		service.startUniqueTask(&service.isDriving, (*task).driveCluster)
+		service.startUniqueTask(&service.writeMonitor.isRunning, (*task).monitorWrites)
+		service.startUniqueTask(&service.isWatchingSuccession, (*task).watchSuccession)
+		if service.IsRestoring() {
+			service.startUniqueTask(&service.isAnnouncingRestore, (*task).announceRestore)
+		} else if service.needsRestoreCheck() {
+			service.startUniqueTask(&service.isCheckingRestore, (*task).checkEndedRestore)
 		}
 	})
+}
+
+// startUniqueTask starts body and sets *isRunning, unless that is set. body clears it when it ends.
+func (service *Service) startUniqueTask(isRunning *bool, body func(*task)) {
+	if !*isRunning {
+		*isRunning = true
+		service.Loop.Post(func() { service.startTask(body) })
+	}
 }
 
 // updateSetting atomically applies change, which is idempotent, to a setting. An unset one is the empty message.

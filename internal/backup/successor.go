@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -41,6 +42,9 @@ func ReportRepository(ctx context.Context, openStore func(context.Context, strin
 	}
 	if err != nil {
 		return &recovery.Report{BackupError: convertError(addURL(url, err)).Message}
+	}
+	if successorID := findSuccessor(ledger.State.Catalog, request.ClusterId); successorID != 0 {
+		return &recovery.Report{BackupError: fmt.Sprintf("%s: cluster %d has already succeeded this one; empty these nodes, and join that", url, successorID)}
 	}
 	report := &recovery.Report{BackupTimestamp: uint64(ledger.GetHighestTimestamp())}
 	if attachment.AppendSequence != 0 { // The cluster has version.BackupTakeOvers.

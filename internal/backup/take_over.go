@@ -86,9 +86,27 @@ func (step *restoreStep) addRowsTimestamp(segment *backuppb.Segment) {
 	segment.Catalog = replaceTakeOvers(state.Catalog, append(slices.Clip(takeOvers), record))
 }
 
+// announceRestore lets observeWriter see a cluster that has taken over, and has no ledger to write yet. It runs on every node
+// during a restore, and appends an unchanged summary as often as an idle writer does.
+func (task *task) announceRestore() {
+	pause := idleRoundCount * task.Tuning.LedgerInterval
+	for task.sleep(pause); task.IsRestoring(); task.sleep(pause) {
+		record := task.restore
+		if restore := record.Restore; !task.Directory.IsLeader() || !restore.TakeOver || restore.HasFailed ||
+			restore.State == restoreClosing || restore.State == restoreOpening {
+			continue
+		}
+		ledger, err := task.loadLedger(record.Restore.Source.Url, record.RepositoryId)
+		if err == nil && ledger.IsWriterRestoring() && task.ownsLedger(ledger) {
+			_ = task.appendSegment(ledger, &backuppb.Segment{Summary: proto.CloneOf(ledger.State.Summary)}) // The next round repeats a failure.
+		}
+	}
+	task.isAnnouncingRestore = false
+}
+
 // observeWriter reports whether the repository changes within the longest pause of a running writer. It changes source.
 func (task *task) observeWriter(source *source) (isRunning bool, err error) {
-	if source.GetHighestTimestamp() < hlc.FromTime(task.Loop.GetWallTime()).Add(-maxRunningWriterAge) {
+	if !source.IsWriterRestoring() && source.GetHighestTimestamp() < hlc.FromTime(task.Loop.GetWallTime()).Add(-maxRunningWriterAge) {
 		return false, nil
 	}
 	sequence, fileCount := source.State.Sequence, sumChangeSequences(source.State.Catalog)

@@ -23,6 +23,7 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/seal"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -97,6 +98,9 @@ func New(options Options) *Service {
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,
 		Clocks: service.Clocks, Coordinator: options.Coordinator, Logger: options.Logger, IsRecoveryUnfinished: service.mayHaveLostPolicies,
+		LacksRestoreRecord: func(state *shard.State) bool {
+			return service.backups != nil && service.backups.LacksRestoreRecord(state)
+		},
 	})
 	service.Receipts = receipt.NewService(receipt.Options{
 		ErasureDeadline: options.ErasureDeadline, Loop: options.Loop, Clock: options.Clock, Store: options.Store,
@@ -120,6 +124,7 @@ func New(options Options) *Service {
 type Backups interface {
 	receipt.Backups
 	named.Backups
+	LacksRestoreRecord(*shard.State) bool
 }
 
 // SetBackups is called before the loop runs.

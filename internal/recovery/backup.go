@@ -21,9 +21,9 @@ func (operator *Operator) readRepository(reports []*Report) (*Report, error) {
 	if len(attachment) == 0 || operator.DetachesBackup {
 		return new(Report), nil
 	}
-	report := operator.SendRequest([]string{newest.Address}, &Request{BackupAttachment: attachment})[0]
+	report := operator.SendRequest([]string{newest.Address}, &Request{ClusterId: newest.GetClusterID(), BackupAttachment: attachment})[0]
 	if report == nil || report.BackupError != "" {
-		return nil, fmt.Errorf("the successor must take over the backups, or --detach-backup ends them, but node %d cannot read them: %s",
+		return nil, fmt.Errorf("the successor must take over the backups, or --detach-backup ends them, but node %d cannot use them: %s",
 			newest.NodeId, cmp.Or(report.GetBackupError(), "it has not answered within --timeout"))
 	}
 	return report, nil

@@ -16,7 +16,8 @@ import (
 )
 
 // DescribeLog reads the entries of group after state, which is empty for a replica without usable tables. It blocks on I/O.
-func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
+// hasResult, unless it is nil, reports whether state has already answered a write.
+func DescribeLog(group *raftlog.Group, state *shard.State, hasResult func(*pb.WriteRequest) bool) (*Log, error) {
 	const readBytes = 1 << 20
 	key := group.GetKey()
 	log := &Log{
@@ -29,6 +30,7 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 		}
 	}
 	tracker := newPurgeTracker(state)
+	tracker.hasResult = hasResult
 	for index := max(state.AppliedIndex, group.GetBaseIndex()) + 1; index <= log.LastIndex; {
 		entries, err := group.GetEntries(index, log.LastIndex+1, readBytes)
 		if err != nil {
@@ -65,6 +67,8 @@ type purgeTracker struct {
 	uncommitted                 []string
 	undoneIDs                   shard.UndonePurgeIDs
 	systemWrites                *systemWriteTracker
+	// hasResult may be nil.
+	hasResult func(*pb.WriteRequest) bool
 }
 
 func newPurgeTracker(state *shard.State) *purgeTracker {
@@ -105,7 +109,12 @@ func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
 }
 
 func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
+	commands = slices.Clone(commands)
 	for index, command := range commands {
+		if write := command.GetWrite(); write != nil && tracker.hasResult != nil && tracker.hasResult(write) {
+			commands[index] = new(shardpb.Command) // The retry has no effect, so no decision follows it.
+			continue
+		}
 		tracker.observeCommand(command, hlc.Timestamp(timestamp-uint64(len(commands)-1-index)))
 		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
 	}

@@ -77,6 +77,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 		reserveIDs(plan, source.plan.Shard)
 		known = append(known, source.plan.Shard)
 	}
+	plan.Roles = selectRoles(reports)
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
 	recordSystemWrites(plan, sources)

@@ -56,3 +56,19 @@ func TestDataShardIsResolvedBelowEachWriteThatThePredecessorMayHaveCommitted(t *
 		assert.Equal(t, test.expected, planned.ResolvedThrough, name)
 	}
 }
+
+// The checkpoint follows the Finish of the purge, and precedes a retry that a new leader has logged before it applied that Finish.
+func TestRetryOfAFinishedPurgeIsNotUnresolved(t *testing.T) {
+	retry := &pb.WriteRequest{
+		Id: &pb.RequestId{Sequence: 1}, RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("b")}},
+		Preconditions: []*pb.Precondition{{Key: []byte("c")}, {Key: []byte("x")}},
+	}
+	for _, hasResult := range []bool{false, true} {
+		tracker := newPurgeTracker(&shard.State{Descriptor: &pb.ShardDescriptor{Id: 2, End: []byte("m")}, HighestTimestamp: 100})
+		tracker.hasResult = func(*pb.WriteRequest) bool { return hasResult }
+		tracker.observeEntry([]*shardpb.Command{{Kind: &shardpb.Command_Write{Write: retry}}}, 200, true)
+		contents := tracker.getContents()
+		assert.Equal(t, hasResult, len(contents.PreparedPurges) == 0)
+		assert.Equal(t, hasResult, contents.ResolvedTimestamp == 200)
+	}
+}

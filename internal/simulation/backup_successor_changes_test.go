@@ -59,7 +59,9 @@ func TestRestoreOfASuccessorLacksTheWritesThatItHasGivenUp(t *testing.T) {
 	t.Parallel()
 	source := startLongHistorySource(t)
 	source.failSuccessorFiles("bases/")
-	source.putKeys(1, 2, 3, 8, 9)
+	for range 3 { // The later entries make the logs' commit indexes pass the last round of change files.
+		source.putKeys(1, 2, 3, 8, 9)
+	}
 	expected := source.scanAllRows()
 	source.giveUp(func() {
 		source.putKeys(1, 4, 8)

@@ -21,7 +21,7 @@ func startSevenMachineTarget(source *backupCluster) *backupCluster {
 	target.store = target.useRepository(source.store.Files)
 	target.parameters = getScenarioParameters()
 	configureSevenMachinesThatGiveUpEntries(&target.parameters)
-	target.historyDuration, target.erasureDeadline = source.historyDuration, source.erasureDeadline
+	target.historyDuration, target.erasureDeadline, target.backupTuning.PageBytes = source.historyDuration, source.erasureDeadline, 1
 	target.world.AdvanceWallTime(max(source.world.GetWallTime().Sub(target.world.GetWallTime()), 0))
 	target.startMachines()
 	target.requireProgress(target.findProblem)
@@ -109,20 +109,24 @@ func TestBackupsHaveTheWritesBetweenARestoreAndARecoveryThatLostItsEnd(t *testin
 func TestRepeatedRestoreKeepsThePurgesOfAReleasedHold(t *testing.T) {
 	t.Parallel()
 	source := startLongHistorySource(t)
-	source.putKeys(1, 2)
 	require.Nil(t, source.waitForCall(func(done func(*pb.Error)) { source.createHold("case", keyspan.Span{}, 0, done) }))
-	source.commitWrite(source.makePurge("", 2))
-	source.createBackup()
-	source.waitForAllWrites()
+	for range 10 {
+		source.putKeys(0, 1, 2)
+	}
+	purge := source.makePurge("")
+	purge.RangeDeletes = []*pb.Span{makeKeySpan(0, 2)}
+	source.commitWrite(purge)
+	source.waitForCoverage(source.createBackup())
+	source.waitForLedger()
 
 	target := startSevenMachineTarget(source)
 	damaged := target.machines[3:6]
 	require.Nil(t, target.tryRestore(new(pb.RestoreClusterRequest)))
-	require.True(t, target.runUntil(func() bool {
-		return !slices.ContainsFunc(damaged, func(observed *machine) bool {
-			return !observed.node.Store.FindReplica(firstShard).GetMachine().GetTree().HasVersions()
-		})
-	}, time.Minute))
+	target.stepUntil(func() bool { return target.isRestoreAt(pb.RestoreState_RESTORE_STATE_COPYING_ROWS) }, "the restore copies rows")
+	getAppliedIndex := func() uint64 { return damaged[0].node.Store.FindReplica(firstShard).GetState().AppliedIndex }
+	firstIndex := getAppliedIndex()
+	target.stepUntil(func() bool { return getAppliedIndex() >= firstIndex+10 }, "the shard has about a third of the versions")
+	require.True(t, damaged[0].node.Store.FindReplica(firstShard).GetState().Restore.GetIsHeld())
 	oldDisks := copyDisks(damaged)
 	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
 	requireCall(target.scenario, func(gateway *node.Node, done func(*pb.Hold, *pb.Error)) {

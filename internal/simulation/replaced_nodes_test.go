@@ -91,6 +91,18 @@ func TestExcludedNodesFreezeOnceTheySeeTheSuccessorInTheRepository(t *testing.T)
 			cluster.runFor(time.Second)
 			require.False(t, isServing(missing[0]))
 			require.False(t, slices.ContainsFunc(members, func(member *machine) bool { return member.node == nil }))
+
+			if movesDirectory {
+				operator := cluster.newOperator(missing, func(delay time.Duration) bool {
+					cluster.runFor(delay)
+					return true
+				})
+				survey, err := operator.SurveyCluster()
+				require.NoError(t, err)
+				require.NoError(t, survey.Refusal)
+				_, err = operator.FoundSuccessor(survey, 7)
+				require.ErrorContains(t, err, "has already succeeded")
+			}
 		})
 	}
 }

@@ -30,6 +30,13 @@ func isUnfinished(takeOver *backuppb.TakeOver) bool {
 	return takeOver.Restored != nil && takeOver.Restored.RowsTimestamp == 0
 }
 
+// IsWriterRestoring reports whether the ledger's writer has taken over for a restore, and has not begun to serve.
+func (ledger *Ledger) IsWriterRestoring() bool {
+	takeOvers := ledger.State.Catalog.TakeOvers
+	return len(takeOvers) > 0 && isUnfinished(takeOvers[len(takeOvers)-1]) &&
+		takeOvers[len(takeOvers)-1].WriterClusterId == ledger.State.Summary.WriterClusterId
+}
+
 // listTerms starts a writer that has no record with its first run.
 func listTerms(catalog *backuppb.Catalog) (listed terms) {
 	for _, takeOver := range catalog.TakeOvers {

@@ -12,6 +12,9 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Catalog is a set of immutable records. Only those of merged shards are removed.
@@ -162,6 +165,9 @@ const BackupSetting = "backup"
 func (catalog *Catalog) DescribeRecords(report *recovery.Report) {
 	attachment := catalog.Get(GetSettingKey(BackupSetting))
 	report.BackupAttachment, report.BackupSequence = attachment.GetSetting().GetValue(), attachment.GetSequence()
+	if roles := catalog.Get(GetSettingKey(security.RolesSetting)); roles != nil && version.RecoveredRoles.IsEnabled(catalog.GetCluster().GetVersion()) {
+		report.Roles = &recoverypb.SettingCopy{Value: roles.Setting.GetValue(), Sequence: roles.Sequence}
+	}
 	report.NextNodeId, report.NextShardId = catalog.GetCluster().GetNextNodeId(), catalog.GetCluster().GetNextShardId()
 	for _, node := range catalog.ListNodes() {
 		if !IsRemoved(node) {

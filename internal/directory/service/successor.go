@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/security"
 )
 
 // The first service of a successor makes the inherited rows agree with the plan of the recovery.
@@ -50,6 +51,11 @@ func (transaction *transaction) adoptPlan(recoveries recovery.History) {
 		if id := identity.NodeID(node.Id); plan.FindMember(id) == nil && !node.IsErased {
 			transaction.editNode(id).State = pb.NodeState_NODE_STATE_DESTROYED
 		}
+	}
+	// A revocation that the log has lost must not give access again.
+	if roles := recoveries.FindNewestRoles(); roles.GetSequence() > transaction.get(catalog.GetSettingKey(security.RolesSetting)).GetSequence() {
+		transaction.lastSequence = max(transaction.lastSequence, roles.Sequence)
+		transaction.put(&directorypb.Record{Setting: &directorypb.Setting{Name: security.RolesSetting, Value: roles.Value}})
 	}
 	cluster := transaction.editCluster()
 	cluster.RecoveryCount = uint32(len(recoveries))

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
 	"github.com/wilvane/tidemark/internal/store"
 )
@@ -38,6 +39,8 @@ type EnforcerOptions struct {
 	Logger      *slog.Logger
 	// IsRecoveryUnfinished suspends the deletes, because a recovery or a restore can lose a change that lengthened a retention.
 	IsRecoveryUnfinished func() bool
+	// LacksRestoreRecord suspends those of a shard whose restore IsRecoveryUnfinished does not know of yet.
+	LacksRestoreRecord func(*shard.State) bool
 }
 
 // Stats describes the policies of the shards that a node leads.
@@ -184,7 +187,8 @@ func (enforcer *Enforcer) startStep() {
 	}
 	var chosen *pass
 	for _, next := range enforcer.passes {
-		if !next.search.isFinished && !next.isActive && !next.hasFailed && (chosen == nil || next.deadline < chosen.deadline) {
+		if !next.search.isFinished && !next.isActive && !next.hasFailed && (chosen == nil || next.deadline < chosen.deadline) &&
+			!enforcer.options.LacksRestoreRecord(next.leader.GetState()) {
 			chosen = next
 		}
 	}

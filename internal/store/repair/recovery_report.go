@@ -1,9 +1,11 @@
 package repair
 
 import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // DescribeLogs adds the node's replicas and kept logs to report, which has its routes. It reads the unapplied entries from disk.
@@ -16,7 +18,7 @@ func (manager *Manager) DescribeLogs(report *recovery.Report) error {
 		report.Logs, report.HasLostData = append(report.Logs, log), report.HasLostData || manager.Loss.IsAffected(local.ID)
 	}
 	for _, group := range manager.ListOrphanLogs() {
-		log, err := recovery.DescribeLog(group, new(shard.State))
+		log, err := recovery.DescribeLog(group, new(shard.State), nil)
 		if err != nil {
 			return err
 		}
@@ -31,11 +33,16 @@ func (manager *Manager) DescribeLogs(report *recovery.Report) error {
 func (local *Shard) describeLog() (log *recovery.Log, err error) {
 	switch {
 	case local.Replica != nil:
-		return recovery.DescribeLog(local.Replica.GetLogGroup(), local.Replica.GetState())
+		state := local.Replica.GetState()
+		return recovery.DescribeLog(local.Replica.GetLogGroup(), state, func(write *pb.WriteRequest) bool {
+			_, isFound := local.Replica.GetMachine().FindResult(state, shardpb.ConvertRequestID(write.Id),
+				func() shard.Fingerprint { return shard.ComputeFingerprint(write) })
+			return isFound
+		})
 	case local.KeptLog == nil:
 		log = &recovery.Log{ShardId: uint64(local.ID), ReplicaId: uint64(local.ReplicaID)}
 	default:
-		if log, err = recovery.DescribeLog(local.KeptLog.Group, new(shard.State)); err != nil {
+		if log, err = recovery.DescribeLog(local.KeptLog.Group, new(shard.State), nil); err != nil {
 			return nil, err
 		}
 	}
