@@ -55,6 +55,8 @@ The model's merge is one atomic step, because the product has none yet. The mode
 
 In one run on a busy machine, the command took 1.1 s for 19 of 20 nearly empty nodes. Large nodes were not measured; each opens its files three times.
 
+With a backup repository and a missing node, the command also [watches the repository](bugs/recovery-partitioned-history.md) for 14 s.
+
 Every shard stops for a recovery of one. Missing nodes must be emptied. A shard that has lost its majority blocks the recovery of all others, which earlier
 releases allowed. The plan could replace such voters with one more entry; that was not built. Nodes keep every plan, with one record for each shard.
 

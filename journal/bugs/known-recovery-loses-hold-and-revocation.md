@@ -12,9 +12,15 @@ State: partly fixed
 and keeps only the permissions that both have. Until then it serves only `admin`. Copying the ledger's roles was rejected, because the directory may have the later revocation.
 The first version [ended `read-held`](unfinished-recovery-skips-read-held.md), [let shards merge](merge-erases-lost-hold.md), and [waited for a write to the repository](full-repository-locks-out-users.md).
 
-Without a repository, or within seconds of the change, no surviving disk has a lost revocation. That part stays open, and the runbook says to repeat it.
+A node's copy of the directory can also have a revocation that every log has lost. From cluster version 5 the plan has the newest copy of the roles, if a member has lost data or the copies differ,
+and the successor's first write stores it if it is newer. That needs no repository.
+
+**What remains:** No ledger and no member's disk has the revocation. The members' disks then equal those of a run without it, in which the user must keep access. The only alternative is to refuse
+every user after every recovery, because old disks cannot be recognized. The runbook says to repeat the revocation.
 
 **Test:** `TestSuccessorTakesLostHoldsAndRevocationsFromTheLedger`, `TestSuccessorWithACurrentDirectoryKeepsItsLaterReleasesAndGrants` and
-`TestSuccessorKeepsTheRowsOfALostHoldUntilTheRecoveryIsFinished` in `internal/simulation`. `TestRecoveryWithoutARepositoryKeepsARevocation` is expected to fail.
+`TestSuccessorKeepsTheRowsOfALostHoldUntilTheRecoveryIsFinished` in `internal/simulation`, with
+`TestRecoveryKeepsARevocationThatOnlyCopiesOfTheDirectoryHave`. `TestRecoveryWithoutARepositoryKeepsARevocation` is expected to fail.
 
-**Cost:** Old versions take space until `recover finish`. A successor that cannot read its repository serves only `admin` until it can, or detaches it. Not measured.
+**Cost:** Old versions take space until `recover finish`. A successor that cannot read its repository serves only `admin` until it can, or detaches it.
+A plan can have a copy of the roles. Not measured.

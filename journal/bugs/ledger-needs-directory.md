@@ -9,6 +9,7 @@ verify` cannot notice the loss of the change files of that time either.
 
 **Cause:** The ledger's only writer [depends on the directory](../backup-outages.md).
 
-**Fix:** None was tried. It needs a writer that works without the directory.
+**Fix:** None was built. A writer without the directory lacks two things, by reading. It cannot store its append token, so [a copy of the cluster](cloned-cluster-writes-repository.md) could append unnoticed.
+And it cannot read the current legal holds, so the ledger could get a purge without the hold that preceded it, and a restore would then drop held rows. Meanwhile a default restore is refused once the ledger is 30 s behind the rows.
 
 **Test:** The expected failure `TestLedgerGetsAPurgeWhileTheDirectoryIsUnavailable` in `internal/simulation`.

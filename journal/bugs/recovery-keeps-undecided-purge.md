@@ -17,5 +17,6 @@ the decision, and a logged retry of a finished one would be given up. Stored pla
 
 **Test:** `TestRecoveryKeepsATwoPhasePurgeOnlyWithItsDecision` and `TestLogWithoutASpanKeepsNoUndecidedPurge` in `internal/recovery`.
 
-**Cost:** A kept purge with a list of preconditions or an add is `given_up` if the log has a retry after its checkpointed end, or if the plan continues a log
-without a checkpoint that has it. So is any purge in the uncommitted end of such a log. Not measured.
+**Cost:** A kept purge with a list of preconditions or an add is `given_up` if the plan continues a log without a checkpoint that has it.
+So is any purge in the uncommitted end of such a log: that log cannot show whether the purge was applied. Not measured. A retry after the purge's checkpointed end had the same effect, until the report
+began to skip the writes that the checkpoint has a result of (`TestRetryOfAFinishedPurgeIsNotUnresolved`).
