@@ -131,7 +131,7 @@ func TestChangeFilesContinueATakeOverThatHasNoBase(t *testing.T) {
 	}
 }
 
-// The new writer can append only the two segments of its take-over, so the ledger's timestamp stays that of the lost cluster.
+// The new writer can append no segment after those of its take-over, so the ledger's timestamp stays that of the lost cluster.
 func TestRepositoryIsRestorableAsSoonAsATakeOverIsComplete(t *testing.T) {
 	t.Parallel()
 	first := startLongHistorySource(t)
@@ -139,9 +139,20 @@ func TestRepositoryIsRestorableAsSoonAsATakeOverIsComplete(t *testing.T) {
 	first.waitForAllWrites()
 	second := first.startNextCluster()
 	second.runFor(time.Minute)
-	firstFailingName := fmt.Sprintf("segments/%010d", second.readRepository(second.store.Files).State.Sequence+3)
-	second.failFiles(firstFailingName)
+	lostTimestamp := second.readRepository(second.store.Files).State.Summary.LedgerTimestamp
+	second.store.InjectError = func(name string) error {
+		if !strings.Contains(name, "segments/") {
+			return nil
+		}
+		if ledger := second.readRepository(second.store.Files); ledger.GetLastRestoredTimestamp() != 0 &&
+			strings.Contains(name, fmt.Sprintf("segments/%010d", ledger.State.Sequence+1)) {
+			return errors.New("injected error")
+		}
+		return nil
+	}
 	second.completeRestore(nil, true)
+	second.runFor(time.Second)
+	require.Equal(t, first.readRepository(first.store.Files).State.Summary.LedgerTimestamp, lostTimestamp)
 	third := second.startNextCluster()
 	third.requireIntactRepository()
 	third.completeRestore(nil, false)
