@@ -77,7 +77,9 @@ func TestTakeOverSeesAClusterThatIsStillRestoring(t *testing.T) {
 		return nil
 	}
 	require.Nil(t, first.tryRestore(&pb.RestoreClusterRequest{TakeOver: true}))
-	first.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_SPLITTING })
+	first.waitForBackupStatus(func(status *pb.BackupStatus) bool {
+		return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_SPLITTING
+	})
 	isWriterRunning := func() bool {
 		return requireCall(second.scenario, func(gateway *node.Node, done func(*pb.Restore, *pb.Error)) {
 			request := &pb.RestoreClusterRequest{Source: &pb.RestoreSource{Url: repositoryURL}, TakeOver: true, IsDryRun: true, ObservesWriter: true}
@@ -106,7 +108,9 @@ func TestRetentionWaitsForTheRecordOfARestore(t *testing.T) {
 	request := &pb.RestoreClusterRequest{Source: &pb.RestoreSource{Url: repositoryURL}}
 	require.Nil(t, target.waitForCall(func(done func(*pb.Error)) {
 		gateway := target.machines[0]
-		gateway.process.Post(func() { gateway.node.Backups.RestoreCluster(request, func(_ *pb.Restore, failure *pb.Error) { done(failure) }) })
+		gateway.process.Post(func() {
+			gateway.node.Backups.RestoreCluster(request, func(_ *pb.Restore, failure *pb.Error) { done(failure) })
+		})
 	}))
 	require.True(t, target.waitUntil(func() bool { return leader.node.Store.FindReplica(firstShard).GetState().Restore.GetIsFinished() }, time.Minute))
 	target.transferLeader(firstShard, leader)
