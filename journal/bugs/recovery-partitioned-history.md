@@ -31,7 +31,7 @@ The two runs above differ if both sides reach a backup repository. Both fixes th
 **Test.** `TestRecoveryIsRefusedWhileMissingNodesWriteToTheRepository`, `TestExcludedNodesFreezeOnceTheySeeTheSuccessorInTheRepository` and `TestTakeOverOfARestoreFreezesNoNode` in `internal/simulation`.
 On six processes, `recover` was refused while the three missing nodes ran. It succeeded while they were paused, and they refused a put 20 s after they resumed.
 
-**Cost.** Such a recovery is frozen for 14 s more. Each node of a cluster with a repository makes two small reads every 8 s.
+**Cost.** Such a recovery is frozen for 14 s more. Each node of a cluster with a repository makes one small read every 8 s.
 
 **What remains.** The missing nodes acknowledge writes that the successor never gets in two cases:
 
