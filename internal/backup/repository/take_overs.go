@@ -30,6 +30,13 @@ func isUnfinished(takeOver *backuppb.TakeOver) bool {
 	return takeOver.Restored != nil && takeOver.Restored.RowsTimestamp == 0
 }
 
+// IsWriterRestoring reports whether the ledger's writer has taken over for a restore, and has not begun to serve.
+func (ledger *Ledger) IsWriterRestoring() bool {
+	takeOvers := ledger.State.Catalog.TakeOvers
+	return len(takeOvers) > 0 && isUnfinished(takeOvers[len(takeOvers)-1]) &&
+		takeOvers[len(takeOvers)-1].WriterClusterId == ledger.State.Summary.WriterClusterId
+}
+
 // listTerms starts a writer that has no record with its first run.
 func listTerms(catalog *backuppb.Catalog) (listed terms) {
 	for _, takeOver := range catalog.TakeOvers {
@@ -61,6 +68,21 @@ func (listed terms) findByWriter(writerID uint64) *term {
 		return &listed[index]
 	}
 	return nil
+}
+
+// findTakeOver returns the record of writerID, or nil.
+func (listed terms) findTakeOver(writerID uint64) *backuppb.TakeOver {
+	if found := listed.findByWriter(writerID); found != nil {
+		return found.takeOver
+	}
+	return nil
+}
+
+// HasRecoveredState reports whether the change files of the ledger's writer may continue those of a predecessor.
+func (ledger *Ledger) HasRecoveredState() bool {
+	return slices.ContainsFunc(ledger.State.Catalog.TakeOvers, func(takeOver *backuppb.TakeOver) bool {
+		return takeOver.WriterClusterId == ledger.State.Summary.WriterClusterId && takeOver.Recovered != nil
+	})
 }
 
 // findWriter returns the writer to which timestamp belongs, or zero.
