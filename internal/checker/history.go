@@ -129,8 +129,10 @@ type Read struct {
 	Limit int
 	// IsLatest means that the caller gave no timestamp.
 	IsLatest bool
-	// IsStrict marks a latest read that must respect the order of all writes of Span. Only Check uses it.
+	// IsStrict marks a latest read that must respect the order of all writes of Span and OtherSpans. Only Check uses it.
 	IsStrict bool
+	// OtherSpans were read by the same call, and have their own records.
+	OtherSpans []Span
 	// Timestamp is the timestamp that was sent or, for a latest read, the one returned.
 	Timestamp uint64
 	// Replica is the node that was asked, or zero. It appears only in messages.

@@ -22,7 +22,7 @@ func (checker *Checker) checkStrictReads(history History) {
 		for index := range history.Writes {
 			write := &history.Writes[index]
 			switch {
-			case write.Outcome != OutcomeAcknowledged || !write.changesSpan(read.Span):
+			case write.Outcome != OutcomeAcknowledged || !write.changesSpan(read.Span) && !slices.ContainsFunc(read.OtherSpans, write.changesSpan):
 			case write.Commit > read.Timestamp && (firstOmitted == nil || write.EndTime < firstOmitted.EndTime):
 				firstOmitted = write
 			case write.Commit <= read.Timestamp && (lastIncluded == nil || write.StartTime > lastIncluded.StartTime):

@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -52,6 +53,8 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// CheckPeer fails for a node whose shard requests must be refused.
 	CheckPeer func(identity.NodeID) *pb.Error
+	// MayHaveGate is false only if the cluster is known to lack the gate.
+	MayHaveGate func(version.Gate) bool
 }
 
 // Stats counts a coordinator's work.
@@ -60,6 +63,8 @@ type Stats struct {
 	ActiveRequestCount, ActiveCrossShardCount int
 	RequestCount, RefusedCount, RetryCount    uint64
 	CutoffCount, MultiShardReadCount          uint64
+	// SuspendingReadCount is the number of latest reads that had to suspend the commits of their shards.
+	SuspendingReadCount uint64
 	// CommitCount and AbortCount are the decisions that this node logged or resumed.
 	CommitCount, AbortCount uint64
 	// DecisionQueryCount is the number of times that an old prepared part asked its home shard.

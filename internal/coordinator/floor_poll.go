@@ -244,6 +244,9 @@ func (coordinator *Coordinator) handleFloorRequest(_ identity.NodeID, request *c
 		response.Checksums[index], response.IsLeader[index] = voter.GetTermChecksum(request.Shards[2*index+1])
 		if request.IsCommit {
 			voter.RaiseMinCutoff(floor)
+			if voter.HasSuspendedCommits() { // The write is then shown after its logged Order, which the suspension delays.
+				response.IsLeader[index] = false
+			}
 		}
 		if request.ReadSpan != nil && response.IsLeader[index] {
 			latest, lastChange := voter.GetReadBounds(request.ReadSpan.GetKeySpan())

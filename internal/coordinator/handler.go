@@ -67,6 +67,8 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.reachTimestamp()
 	case request.CheckUnchanged != nil:
 		handler.checkUnchanged(route.Shard)
+	case request.SuspensionStep != nil:
+		handler.runSuspensionStep()
 	case request.GetVoterReport:
 		store.Voters.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})

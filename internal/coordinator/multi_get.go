@@ -95,7 +95,7 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 		get.readTimestamp = readTimestamp
 		get.readSpan(hull)
 	}
-	if !get.isStrict {
+	if !get.isStrict && !get.job.coordinator.hasOrderedReads() {
 		get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, readAt)
 		return
 	}

@@ -14,7 +14,8 @@ import (
 
 // The timestamp of a latest scan is at or above every acknowledged write of its span, and below every write that is sent after its
 // first page. One floor poll gives both: it proposes the current time as the floor, and each leader reports its timestamp.
-// A shard has no write between its log and that floor, so none needs an entry for the scan.
+// A shard has no write between its log and that floor, so none needs an entry for the scan. Each leader then confirms that
+// the span has no visible write above that timestamp, so none that the scan omits can precede one that it has.
 
 // spanPoll fixes one timestamp for the scans of a span that arrive in one cycle. It starts after the last of them.
 type spanPoll struct {
@@ -57,19 +58,40 @@ func (poll *spanPoll) start() {
 		}
 		poll.job.findReadTimestampOfKeys(blocked, poll.span, poll.failScans, func(afterPrepared uint64) {
 			latest = max(latest, hlc.Timestamp(afterPrepared))
-			startScans := func(shards []polledShard) {
-				for _, scan := range poll.scans {
-					scan.polledShards = shards
-					scan.start(uint64(latest))
-				}
-			}
 			if latest <= floor {
-				startScans(shards)
+				poll.checkOrder(uint64(latest), shards)
 			} else {
-				poll.raiseFloors(latest, startScans)
+				poll.raiseFloors(latest, func(shards []polledShard) { poll.checkOrder(uint64(latest), shards) })
 			}
 		})
 	})
+}
+
+// checkOrder starts the scans at readTimestamp, above which shards stamp, unless a later write of the span is visible already.
+func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard) {
+	if !poll.job.coordinator.hasOrderedReads() {
+		poll.startScans(readTimestamp, shards)
+		return
+	}
+	check, spans := *poll.job, spanSet{poll.span}
+	check.checkUnchanged(spans, []leaderReport{{poll.span, readTimestamp}}, 0, func(failure *pb.Error) {
+		check.isCancelled = true
+		switch {
+		case failure == nil:
+			poll.startScans(readTimestamp, shards)
+		case failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED:
+			poll.job.findTimestampBySuspension(spans, poll.failScans, func(readTimestamp uint64) { poll.startScans(readTimestamp, nil) })
+		default:
+			poll.failScans(&pb.Response{Error: failure})
+		}
+	})
+}
+
+func (poll *spanPoll) startScans(readTimestamp uint64, shards []polledShard) {
+	for _, scan := range poll.scans {
+		scan.polledShards = shards
+		scan.start(readTimestamp)
+	}
 }
 
 func (poll *spanPoll) failScans(response *pb.Response) {

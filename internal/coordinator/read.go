@@ -170,8 +170,8 @@ func (scan *pageScan) readShard() {
 // chooseTimestamp fixes the timestamp of a latest scan, and starts again.
 func (scan *pageScan) chooseTimestamp() {
 	scan.job.coordinator.stats.MultiShardReadCount++
-	if scan.request.Strict { // Its second round makes every shard reach the timestamp.
-		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, scan.start)
+	if scan.request.Strict && !scan.job.coordinator.hasOrderedReads() {
+		scan.askLeaders()
 		return
 	}
 	scan.job.coordinator.joinSpanPoll(scan)
@@ -179,6 +179,10 @@ func (scan *pageScan) chooseTimestamp() {
 
 // askLeaders starts the scan at the highest timestamp of its leaders, which the other shards then have to log.
 func (scan *pageScan) askLeaders() {
+	if scan.request.Strict || scan.job.coordinator.hasOrderedReads() { // The second round makes every shard reach the timestamp.
+		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, scan.start)
+		return
+	}
 	scan.needsFence = true
 	scan.job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
 }

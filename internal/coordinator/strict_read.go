@@ -8,13 +8,19 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A strict read asks each leader twice, and begins the second round after the first has ended. If no key changed between
-// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds.
+// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds. Otherwise the read
+// suspends the commits of its shards. Before version.OrderedReads, it starts again instead, and reads are strict only on request.
 
 // strictReadBackoff separates the attempts of a strict read. After maxPageTime, the retries are left to the caller.
 const strictReadBackoff = 2 * time.Millisecond
+
+func (coordinator *Coordinator) hasOrderedReads() bool {
+	return coordinator.options.MayHaveGate(version.OrderedReads)
+}
 
 // findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans.
 func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(readTimestamp uint64)) {
@@ -23,6 +29,10 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 	makeAttempt = func() {
 		attempt := *job
 		attempt.collectLeaderReports(spans, hull, respond, func(readTimestamp uint64, reports []leaderReport) {
+			if len(reports) == 1 {
+				done(readTimestamp)
+				return
+			}
 			attempt.checkUnchanged(spans, reports, readTimestamp, func(failure *pb.Error) {
 				attempt.isCancelled = true
 				switch {
@@ -30,6 +40,8 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 					done(readTimestamp)
 				case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
 					respond(&pb.Response{Error: failure})
+				case job.coordinator.hasOrderedReads():
+					job.findTimestampBySuspension(spans, respond, done)
 				case job.getTime()-startTime < maxPageTime:
 					job.coordinator.scheduleRetry(strictReadBackoff, makeAttempt)
 				default:
@@ -42,12 +54,9 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 	makeAttempt()
 }
 
-// checkUnchanged fails with ABORTED if a key of spans has changed since its report. done must cancel the job after a failure.
+// checkUnchanged fails with ABORTED if a key of spans has changed since its report. Each shard first reaches readTimestamp, which
+// may be zero. done must cancel the job after a failure.
 func (job *job) checkUnchanged(spans spanSet, reports []leaderReport, readTimestamp uint64, done func(*pb.Error)) {
-	if len(reports) == 1 {
-		done(nil)
-		return
-	}
 	remainingCount := len(reports)
 	for _, report := range reports {
 		visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {

@@ -133,6 +133,9 @@ func Start(config Config) (*Node, error) {
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
+		MayHaveGate: func(gate version.Gate) bool {
+			return gate.IsEnabled(node.Directory.GetClusterVersion()) || !node.Directory.IsSynced()
+		},
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,

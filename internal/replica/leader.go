@@ -43,6 +43,8 @@ type leadership struct {
 	hadUnfinishedWork bool
 
 	proposer proposer
+	// suspensions are in the order of their arrival, and so of their indexes.
+	suspensions []*commitSuspension
 	// isUrgent asks to announce the commit of the entries up to the end of this cycle.
 	isUrgent bool
 	// isPrefetching is set while a task reads entries for a follower.

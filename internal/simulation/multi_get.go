@@ -38,9 +38,14 @@ func (client *client) runMultiGet(request *pb.MultiGetRequest) {
 		if err := addPage(&whole, response); err != nil {
 			cluster.reportFailure("multi-get of %q: %v", request.Keys, err)
 		}
-		rows := whole.Rows
-		for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(request.Keys), bytes.Compare), bytes.Equal) {
+		rows, keys := whole.Rows, slices.CompactFunc(slices.SortedFunc(slices.Values(request.Keys), bytes.Compare), bytes.Equal)
+		for index, key := range keys {
 			record := whole
+			if record.IsStrict = index == 0 && whole.IsLatest && (request.Strict || cluster.hasOrderedReads()); record.IsStrict {
+				for _, other := range keys[1:] {
+					record.OtherSpans = append(record.OtherSpans, checker.NewKeySpan(string(other)))
+				}
+			}
 			record.Span, record.Rows, record.EndTime = checker.NewKeySpan(string(key)), nil, cluster.getTime()
 			if len(rows) > 0 && rows[0].Key == string(key) {
 				record.Rows, rows = rows[:1], rows[1:]

@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -64,14 +62,17 @@ func TestStrictReadThatHasALaterPutHasTheEarlierOne(t *testing.T) {
 	}
 }
 
-func TestLatestScanThatHasALaterPutHasTheEarlierOne(t *testing.T) {
-	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-		page := scenario.readAcrossTwoPuts(gateway, newFullScan(0))
-		assert.EqualValues(knownbug.ExpectFailure(scenario.t, "known-scan-order"), 2, page.RowCount)
-	})
+func TestLatestReadThatHasALaterPutHasTheEarlierOne(t *testing.T) {
+	for name, read := range listLatestReads() {
+		t.Run(name, func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				require.EqualValues(scenario.t, 2, scenario.readAcrossTwoPuts(gateway, proto.CloneOf(read)).RowCount)
+			})
+		})
+	}
 }
 
-func TestStrictReadFailsOnlyWhileItsOwnKeysChange(t *testing.T) {
+func TestReadSuspendsCommitsOnlyWhileItsOwnKeysChange(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, leader, isWriting := scenario.t, scenario.machines[1], true
 		scenario.world.AddInterceptor(func(from, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
@@ -89,14 +90,17 @@ func TestStrictReadFailsOnlyWhileItsOwnKeysChange(t *testing.T) {
 			}
 		}
 		sendPuts()
-		readKeys := func(keys ...[]byte) *pb.Error {
-			return scenario.serveOnGateway(gateway, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, Strict: true}}).Error
+		countSuspensions := func(keys ...[]byte) uint64 {
+			previous := gateway.node.Coordinator.GetStats().SuspendingReadCount
+			require.Nil(t, scenario.serveOnGateway(gateway, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys}}).Error)
+			return gateway.node.Coordinator.GetStats().SuspendingReadCount - previous
 		}
-		require.Nil(t, readKeys(makeKey(0), makeKey(2), makeKey(9)))
-		require.Equal(t, pb.ErrorCode_ERROR_CODE_CONFLICT, readKeys(makeKey(1), makeKey(9)).GetCode())
-		require.Nil(t, readKeys(makeKey(0), makeKey(1)), "one shard")
+		require.Zero(t, countSuspensions(makeKey(0), makeKey(2), makeKey(9)))
+		require.EqualValues(t, 1, countSuspensions(makeKey(1), makeKey(9)))
+		require.Zero(t, countSuspensions(makeKey(0), makeKey(1)), "one shard")
 		isWriting = false
-		require.Nil(t, readKeys(makeKey(1), makeKey(9)))
+		scenario.runFor(time.Second)
+		require.Zero(t, countSuspensions(makeKey(1), makeKey(9)))
 	})
 }
 

@@ -33,10 +33,21 @@ func (node *Node) Propose(data []byte) {
 func (node *Node) advanceCommit() {
 	for position := range node.members {
 		index := min(node.members[position].MatchIndex, node.syncedIndex)
+		if node.commitLimit != 0 {
+			index = min(index, node.commitLimit)
+		}
 		if index > node.state.CommitIndex && index >= node.termStartIndex &&
 			node.hasQuorum(func(member *Progress) bool { return member.MatchIndex >= index }) {
 			node.state.CommitIndex = index
 		}
+	}
+}
+
+// SetCommitLimit makes a leader commit no entry above index in its term. Zero removes the limit.
+func (node *Node) SetCommitLimit(index uint64) {
+	if node.role == Leader {
+		node.commitLimit = index
+		node.advanceCommit()
 	}
 }
 

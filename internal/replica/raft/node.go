@@ -72,6 +72,8 @@ type Node struct {
 	// These are zero unless the node leads. termStartIndex is the first entry of its term.
 	termStartIndex, announcedIndex uint64
 	transferTarget                 identity.ReplicaID
+	// commitLimit is the argument of SetCommitLimit.
+	commitLimit uint64
 	// proposal saves Propose an allocation.
 	proposal [1]Entry
 }
@@ -179,7 +181,7 @@ func (node *Node) changeRole(role Role, term uint64) {
 		node.state.Term, node.state.Vote, node.isStateChanged = term, 0, true
 	}
 	node.role, node.leader = role, 0
-	node.termStartIndex, node.announcedIndex, node.transferTarget = 0, 0, 0
+	node.termStartIndex, node.announcedIndex, node.transferTarget, node.commitLimit = 0, 0, 0, 0
 	for index := range node.members {
 		node.members[index] = Progress{Member: node.members[index].Member, NextIndex: node.lastIndex + 1}
 	}
