@@ -153,6 +153,8 @@ type ShardRequest struct {
 	CheckRetention *tidemarkpb.SealChange `protobuf:"bytes,171,opt,name=check_retention,json=checkRetention,proto3" json:"check_retention,omitempty"`
 	// Return the rows of the query's keys that lie in the shard.
 	ReadOperands *OperandQuery `protobuf:"bytes,172,opt,name=read_operands,json=readOperands,proto3" json:"read_operands,omitempty"`
+	// If not zero, a read in request fails with CONFLICT once an unresolved write of its keys has blocked reads for this long.
+	MaxStallNanoseconds int64 `protobuf:"varint,63,opt,name=max_stall_nanoseconds,json=maxStallNanoseconds,proto3" json:"max_stall_nanoseconds,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -441,6 +443,13 @@ func (x *ShardRequest) GetReadOperands() *OperandQuery {
 		return x.ReadOperands
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetMaxStallNanoseconds() int64 {
+	if x != nil {
+		return x.MaxStallNanoseconds
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetPrincipal() string {
@@ -1037,7 +1046,9 @@ type ShardResponse struct {
 	Seals          []*tidemarkpb.NamedSeal          `protobuf:"bytes,82,rep,name=seals,proto3" json:"seals,omitempty"`
 	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
 	// For find_tombstone_sequence: the ID, the cutoff and one span.
-	Tombstone     *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Tombstone *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// For find_tombstone_sequence: the shard's last named purge with that sequence.
+	NamedRun      *shardpb.NamedRun        `protobuf:"bytes,147,opt,name=named_run,json=namedRun,proto3" json:"named_run,omitempty"`
 	HasVersion    bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	Load          *tidemarkpb.LoadResponse `protobuf:"bytes,90,opt,name=load,proto3" json:"load,omitempty"`
 	RequestPolicy *shardpb.RequestPolicy   `protobuf:"bytes,81,opt,name=request_policy,json=requestPolicy,proto3" json:"request_policy,omitempty"`
@@ -1168,6 +1179,13 @@ func (x *ShardResponse) GetTombstone() *tidemarkpb.WriteRequest {
 	return nil
 }
 
+func (x *ShardResponse) GetNamedRun() *shardpb.NamedRun {
+	if x != nil {
+		return x.NamedRun
+	}
+	return nil
+}
+
 func (x *ShardResponse) GetHasVersion() bool {
 	if x != nil {
 		return x.HasVersion
@@ -1250,8 +1268,13 @@ type ShardSurvey struct {
 	// These describe the state that has rule_checksum. Release 0.9.0 sets neither.
 	HasNoSeals    bool `protobuf:"varint,5,opt,name=has_no_seals,json=hasNoSeals,proto3" json:"has_no_seals,omitempty"`
 	HasNoPolicies bool `protobuf:"varint,6,opt,name=has_no_policies,json=hasNoPolicies,proto3" json:"has_no_policies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The restore that keeps the shard closed, and the one that has opened it with its rows. Release 0.10.0 sets neither.
+	ActiveRestoreId    uint64 `protobuf:"fixed64,20,opt,name=active_restore_id,json=activeRestoreId,proto3" json:"active_restore_id,omitempty"`
+	CompletedRestoreId uint64 `protobuf:"fixed64,21,opt,name=completed_restore_id,json=completedRestoreId,proto3" json:"completed_restore_id,omitempty"`
+	// The start of the held history that the active restore has begun to add, or zero.
+	RestoreHoldTimestamp uint64 `protobuf:"fixed64,22,opt,name=restore_hold_timestamp,json=restoreHoldTimestamp,proto3" json:"restore_hold_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
@@ -1326,12 +1349,35 @@ func (x *ShardSurvey) GetHasNoPolicies() bool {
 	return false
 }
 
+func (x *ShardSurvey) GetActiveRestoreId() uint64 {
+	if x != nil {
+		return x.ActiveRestoreId
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetCompletedRestoreId() uint64 {
+	if x != nil {
+		return x.CompletedRestoreId
+	}
+	return 0
+}
+
+func (x *ShardSurvey) GetRestoreHoldTimestamp() uint64 {
+	if x != nil {
+		return x.RestoreHoldTimestamp
+	}
+	return 0
+}
+
 type CommittedWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A version without a request ID is not one of the write.
+	HasVersionIds bool `protobuf:"varint,3,opt,name=has_version_ids,json=hasVersionIds,proto3" json:"has_version_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommittedWrite) Reset() {
@@ -1376,6 +1422,13 @@ func (x *CommittedWrite) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *CommittedWrite) GetHasVersionIds() bool {
+	if x != nil {
+		return x.HasVersionIds
+	}
+	return false
 }
 
 // VoterRequests has the requests with get_voter_report that one cycle made for a node.
@@ -1694,7 +1747,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xee\x0f\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x19api/tidemarkpb/load.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\x1eapi/tidemarkpb/retention.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa2\x10\n" +
 	"\fShardRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -1736,7 +1789,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\arestore\x18e \x01(\v2\x1a.tidemark.shard.v1.RestoreR\arestore\x12O\n" +
 	"\x0elist_retention\x18\xaa\x01 \x01(\v2'.tidemark.coordinator.v1.RetentionQueryR\rlistRetention\x12A\n" +
 	"\x0fcheck_retention\x18\xab\x01 \x01(\v2\x17.tidemark.v1.SealChangeR\x0echeckRetention\x12K\n" +
-	"\rread_operands\x18\xac\x01 \x01(\v2%.tidemark.coordinator.v1.OperandQueryR\freadOperands\x12\x1c\n" +
+	"\rread_operands\x18\xac\x01 \x01(\v2%.tidemark.coordinator.v1.OperandQueryR\freadOperands\x122\n" +
+	"\x15max_stall_nanoseconds\x18? \x01(\x03R\x13maxStallNanoseconds\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relayJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\vChangeQuery\x12'\n" +
@@ -1784,7 +1838,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xce\b\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x89\t\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1798,7 +1852,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12,\n" +
 	"\x05seals\x18R \x03(\v2\x16.tidemark.v1.NamedSealR\x05seals\x12=\n" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x127\n" +
-	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x12\x1f\n" +
+	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x129\n" +
+	"\tnamed_run\x18\x93\x01 \x01(\v2\x1b.tidemark.shard.v1.NamedRunR\bnamedRun\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12-\n" +
 	"\x04load\x18Z \x01(\v2\x19.tidemark.v1.LoadResponseR\x04load\x12G\n" +
@@ -1809,7 +1864,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
 	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperands\x12\"\n" +
 	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimit\x12#\n" +
-	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\x92\x02\n" +
+	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xa6\x03\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
@@ -1817,10 +1872,14 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x14has_deletes_or_rules\x18\x04 \x01(\bR\x11hasDeletesOrRules\x12 \n" +
 	"\fhas_no_seals\x18\x05 \x01(\bR\n" +
 	"hasNoSeals\x12&\n" +
-	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\"c\n" +
+	"\x0fhas_no_policies\x18\x06 \x01(\bR\rhasNoPolicies\x12*\n" +
+	"\x11active_restore_id\x18\x14 \x01(\x06R\x0factiveRestoreId\x120\n" +
+	"\x14completed_restore_id\x18\x15 \x01(\x06R\x12completedRestoreId\x124\n" +
+	"\x16restore_hold_timestamp\x18\x16 \x01(\x06R\x14restoreHoldTimestamp\"\x8b\x01\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\x12&\n" +
+	"\x0fhas_version_ids\x18\x03 \x01(\bR\rhasVersionIds\"z\n" +
 	"\rVoterRequests\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
@@ -1894,9 +1953,10 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*storepb.VoterReport)(nil),             // 32: tidemark.store.v1.VoterReport
 	(*tidemarkpb.NamedSeal)(nil),            // 33: tidemark.v1.NamedSeal
 	(*tidemarkpb.ScanVersionsResponse)(nil), // 34: tidemark.v1.ScanVersionsResponse
-	(*tidemarkpb.LoadResponse)(nil),         // 35: tidemark.v1.LoadResponse
-	(*tidemarkpb.RetentionPolicy)(nil),      // 36: tidemark.v1.RetentionPolicy
-	(*tidemarkpb.Row)(nil),                  // 37: tidemark.v1.Row
+	(*shardpb.NamedRun)(nil),                // 35: tidemark.shard.v1.NamedRun
+	(*tidemarkpb.LoadResponse)(nil),         // 36: tidemark.v1.LoadResponse
+	(*tidemarkpb.RetentionPolicy)(nil),      // 37: tidemark.v1.RetentionPolicy
+	(*tidemarkpb.Row)(nil),                  // 38: tidemark.v1.Row
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	19, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -1935,22 +1995,23 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	33, // 33: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
 	34, // 34: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
 	24, // 35: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	35, // 36: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	26, // 37: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	12, // 38: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	36, // 39: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	6,  // 40: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	37, // 41: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
-	21, // 42: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	1,  // 43: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	11, // 44: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	22, // 45: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	30, // 46: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 36: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
+	36, // 37: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	26, // 38: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	12, // 39: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	37, // 40: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	6,  // 41: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	38, // 42: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	21, // 43: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	1,  // 44: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	11, // 45: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	22, // 46: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	30, // 47: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
