@@ -24,6 +24,9 @@ import (
 // saturationDivisor lowers the rate of a node that is short of CPU.
 const saturationDivisor = 4
 
+// maxBaseWait is the age from which a base is written around an unresolved write.
+const maxBaseWait = 5 * time.Second
+
 var fileBuilders = sync.Pool{New: func() any { return new(repository.FileBuilder) }}
 
 // handleWork accepts twice a dispatcher's requests, because each holds a file in memory.
@@ -100,9 +103,10 @@ type baseWriter struct {
 // isScheduled reports whether change files continue the bases, so that each run may have its own timestamp.
 func (writer *baseWriter) isScheduled() bool { return writer.changeWriter != nil }
 
-// writeBase writes the first keys of requested, which it reads from the local replica.
+// writeBase writes the first readable keys of requested, which it reads from the local replica.
 func (task *task) writeBase(opened *repository.Repository, requested *backuppb.Run) (_ *backuppb.Run, err error) {
 	run := proto.CloneOf(requested)
+	run.Span = pb.NewSpan(task.findResolvedSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.EndTimestamp)))
 	writer := &baseWriter{task: task, run: run, builder: fileBuilders.Get().(*repository.FileBuilder), query: lsm.HistoryQuery{
 		Span: run.Span.GetKeySpan(), Start: hlc.Timestamp(run.StartTimestamp), ReadTimestamp: hlc.Timestamp(run.EndTimestamp),
 		MaxBytes: task.Tuning.PageBytes,
@@ -118,6 +122,24 @@ func (task *task) writeBase(opened *repository.Repository, requested *backuppb.R
 		writer.finishUpload()
 	}
 	return run, err
+}
+
+// findResolvedSpan returns the first part of span that no write has blocked at timestamp for maxBaseWait, or span if it has none.
+// The keys that this skips stay due.
+func (task *task) findResolvedSpan(span keyspan.Span, timestamp hlc.Timestamp) keyspan.Span {
+	local := task.Store.FindReplicaByKey(span.Start, false)
+	if local == nil {
+		return span
+	}
+	state := local.GetState()
+	blocked := findOverlapping(state.ListUnresolvedSpans(min(timestamp, task.Clock.GetPhysicalTime().Add(-maxBaseWait))), getOwnSpan, span)
+	if len(blocked) > maxUnresolvedSpanCount { // Each span between them would be a run of the catalog.
+		blocked = []keyspan.Span{getHull(blocked)}
+	}
+	if resolved := subtractSpans([]keyspan.Span{span}, blocked); len(resolved) > 0 && state.Descriptor.GetKeySpan().ContainsKey(resolved[0].Start) {
+		return resolved[0]
+	}
+	return span
 }
 
 func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {

@@ -180,6 +180,9 @@ func (call *shardCall) makeAttempt() {
 	// therefore tolerates as much more silence as the call has lasted.
 	transferTime := call.job.transferTime + call.job.getTime() - call.startTime
 	chargedBytes := windows.chargeRead(window)
+	if chargedBytes > 0 {
+		request.MaxStallNanoseconds = int64(call.getStallLimit())
+	}
 	attempt := &routing.Attempt{
 		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: transferTime,
 		Withdraw: func(failure *pb.Error) {

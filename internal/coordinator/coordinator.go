@@ -165,12 +165,8 @@ func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respon
 	switch {
 	case request.Write != nil:
 		job.forwardWrite(request.Write, finish)
-	case request.Get != nil:
-		job.serveGet(request.Get, finish)
-	case request.Scan != nil:
-		job.serveScan(request.Scan, finish)
-	case request.MultiGet != nil:
-		job.serveMultiGet(request.MultiGet, finish)
+	case request.Get != nil, request.Scan != nil, request.MultiGet != nil:
+		job.serveRead(request, maxExpiredReadCount, finish)
 	case request.GetUsage != nil:
 		job.serveUsage(request.GetUsage, finish)
 	default:

@@ -144,6 +144,11 @@ func (handler *shardHandler) serveRequest() {
 			handler.finish(&coordinatorpb.ShardResponse{Response: response})
 		}
 	}
+	if handler.request.MaxStallNanoseconds != 0 {
+		if respond = handler.limitStall(respond); respond == nil {
+			return
+		}
+	}
 	if request.Write == nil { // The store answers a read on any goroutine.
 		respondOnLoop := respond
 		respond = func(response *pb.Response) { options.Loop.Post(func() { respondOnLoop(response) }) }

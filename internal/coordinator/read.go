@@ -17,6 +17,9 @@ import (
 // maxPageTime ends a page that is still visiting shards, or skipping deleted rows.
 const maxPageTime = time.Second
 
+// maxExpiredReadCount limits the repetitions of a latest read whose timestamp has left the history.
+const maxExpiredReadCount = 2
+
 // findReadTimestamp returns the timestamp of a latest read of span: the highest one among the
 // leaders of its shards, each taken after the overlapping prepared writes were resolved.
 func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
@@ -84,6 +87,36 @@ func (job *job) makeFanOutHandler(respond Responder, done func(highest hlc.Times
 		}
 		done(highest)
 	}
+}
+
+// serveRead serves a get, scan or multi-get. A latest read whose timestamp leaves the history before it has read its rows,
+// as after a long stall, starts again up to retryCount times.
+func (job *job) serveRead(request *pb.Request, retryCount int, respond Responder) {
+	attempt := *job
+	finish := func(response *pb.Response) {
+		switch {
+		case response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD || getReadTimestamp(request) != 0:
+			respond(response)
+		case retryCount > 0:
+			job.serveRead(request, retryCount-1, respond)
+		default:
+			respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"each attempt of the latest read has outlasted the history: %s", response.Error.Message)})
+		}
+	}
+	switch {
+	case request.Get != nil:
+		attempt.serveGet(request.Get, finish)
+	case request.Scan != nil:
+		attempt.serveScan(request.Scan, finish)
+	default:
+		attempt.serveMultiGet(request.MultiGet, finish)
+	}
+}
+
+// getReadTimestamp returns that of a get, multi-get or scan, or zero for a latest read.
+func getReadTimestamp(request *pb.Request) hlc.Timestamp {
+	return hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
 }
 
 func (job *job) serveGet(get *pb.GetRequest, respond Responder) {

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -26,6 +29,8 @@ type commitQuery struct {
 	answeredNumber uint64
 	// isBusy is set during a query, and permanently after any other answer.
 	isBusy bool
+	// startTime is the monotonic time of the last query.
+	startTime time.Duration
 }
 
 type commitQueries struct {
@@ -52,7 +57,7 @@ func (queue *readQueue) queryCommit(prepared *shard.PreparedWrite) {
 		return
 	}
 	queue.queries.count++
-	query.isBusy = true
+	query.isBusy, query.startTime = true, replica.host.Loop.GetMonotonicTime()
 	number, timestamp := queue.queries.count, replica.state.HighestTimestamp
 	replica.host.Listener.OnBlockedRead(replica, prepared, timestamp, func() {
 		if replica.leadership == leadership && replica.state.FindPrepared(id).GetTimestamp() == prepared.Timestamp {
@@ -79,6 +84,25 @@ func (queries *commitQueries) getOrCreateQuery(id tombstone.RequestID, state *sh
 	}
 	queries.byID[id] = new(commitQuery)
 	return queries.byID[id]
+}
+
+// GetStallTime returns for how long reads have waited for a write that would block a read of span at timestamp, which is zero
+// for a latest read. It returns zero if there is no such write.
+func (replica *Replica) GetStallTime(span keyspan.Span, timestamp hlc.Timestamp) (stallTime time.Duration) {
+	state, queries := replica.state, replica.reads.queries.byID
+	var isUndecided func(*shard.PreparedWrite) bool
+	if timestamp == 0 {
+		timestamp, isUndecided = state.HighestTimestamp, func(*shard.PreparedWrite) bool { return false }
+	}
+	if replica.leadership == nil || state.FindAwaitedWrite(span, min(timestamp, state.HighestTimestamp), isUndecided) == nil {
+		return 0
+	}
+	for _, prepared := range state.Prepared {
+		if query := queries[prepared.GetRequestID()]; query != nil && query.isBusy && hlc.Timestamp(prepared.Timestamp) <= timestamp && prepared.Overlaps(span) {
+			stallTime = max(stallTime, replica.host.Loop.GetMonotonicTime()-query.startTime)
+		}
+	}
+	return stallTime
 }
 
 // MarkOrdered is shard.State.MarkOrdered, and releases the reads that wait for the part.
