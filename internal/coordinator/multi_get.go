@@ -103,7 +103,7 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 	for index, key := range get.keys {
 		spans[index] = keyspan.FromKey(key)
 	}
-	get.job.findStrictTimestamp(spans, get.respond, readAt)
+	get.job.findStrictTimestamp(spans, !get.isStrict, get.respond, readAt)
 }
 
 func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {

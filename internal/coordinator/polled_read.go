@@ -14,8 +14,8 @@ import (
 
 // The timestamp of a latest scan is at or above every acknowledged write of its span, and below every write that is sent after its
 // first page. One floor poll gives both: it proposes the current time as the floor, and each leader reports its timestamp.
-// A shard has no write between its log and that floor, so none needs an entry for the scan. Each leader then confirms that
-// the span has no visible write above that timestamp, so none that the scan omits can precede one that it has.
+// A shard has no write between its log and that floor, so none needs an entry for the scan. The poll is also the first round
+// of a strict read.
 
 // spanPoll fixes one timestamp for the scans of a span that arrive in one cycle. It starts after the last of them.
 type spanPoll struct {
@@ -49,32 +49,37 @@ func (poll *spanPoll) start() {
 	poll.raiseFloors(floor, func(shards []polledShard) {
 		latest := hlc.MinValidTimestamp
 		var blocked spanSet
+		var reports []leaderReport
 		for index := range shards {
 			polled := &shards[index]
 			latest = max(latest, polled.latestTimestamp)
-			if polled.latestTimestamp == 0 {
-				blocked = append(blocked, polled.route.Shard.GetKeySpan().Intersect(poll.span))
+			if span := polled.route.Shard.GetKeySpan().Intersect(poll.span); polled.latestTimestamp == 0 {
+				blocked = append(blocked, span)
+			} else {
+				reports = append(reports, leaderReport{span, uint64(polled.latestTimestamp)})
 			}
 		}
-		poll.job.findReadTimestampOfKeys(blocked, poll.span, poll.failScans, func(afterPrepared uint64) {
+		poll.job.collectLeaderReports(blocked, poll.span, poll.failScans, func(afterPrepared uint64, lateReports []leaderReport) {
 			latest = max(latest, hlc.Timestamp(afterPrepared))
+			checkOrder := func(shards []polledShard) { poll.checkOrder(uint64(latest), shards, append(reports, lateReports...)) }
 			if latest <= floor {
-				poll.checkOrder(uint64(latest), shards)
+				checkOrder(shards)
 			} else {
-				poll.raiseFloors(latest, func(shards []polledShard) { poll.checkOrder(uint64(latest), shards) })
+				poll.raiseFloors(latest, checkOrder)
 			}
 		})
 	})
 }
 
-// checkOrder starts the scans at readTimestamp, above which shards stamp, unless a later write of the span is visible already.
-func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard) {
+// checkOrder starts the scans at readTimestamp, above which shards stamp, unless the span has changed since reports.
+func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard, reports []leaderReport) {
 	if !poll.job.coordinator.hasOrderedReads() {
 		poll.startScans(readTimestamp, shards)
 		return
 	}
 	check, spans := *poll.job, spanSet{poll.span}
-	check.checkUnchanged(spans, []leaderReport{{poll.span, readTimestamp}}, 0, func(failure *pb.Error) {
+	getThrough := func(span keyspan.Span) uint64 { return getShardTimestamp(shards, readTimestamp, span) }
+	check.checkUnchanged(spans, reports, getThrough, func(failure *pb.Error) {
 		check.isCancelled = true
 		switch {
 		case failure == nil:
@@ -119,12 +124,11 @@ func (poll *spanPoll) raiseFloors(floor hlc.Timestamp, done func([]polledShard))
 	}
 }
 
-// getShardTimestamp returns a timestamp at which span has the rows of the scan's timestamp, and which its shard has logged if possible.
-func (scan *pageScan) getShardTimestamp(span keyspan.Span) uint64 {
-	shards := scan.polledShards
+// getShardTimestamp returns a timestamp at which span has the rows of readTimestamp, and which its shard has logged if possible.
+func getShardTimestamp(shards []polledShard, readTimestamp uint64, span keyspan.Span) uint64 {
 	index := sort.Search(len(shards), func(index int) bool { return shards[index].route.Shard.GetKeySpan().EndsAfter(span.Start) })
 	if index == len(shards) || !shards[index].route.Shard.GetKeySpan().ContainsSpan(span) {
-		return scan.readTimestamp
+		return readTimestamp
 	}
-	return min(scan.readTimestamp, uint64(shards[index].lastChange))
+	return min(readTimestamp, uint64(shards[index].lastChange))
 }

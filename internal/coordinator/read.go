@@ -182,7 +182,7 @@ func (scan *pageScan) readShard() {
 				return nil
 			}
 			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
-				Span: pb.NewSpan(requested), ReadTimestamp: scan.getShardTimestamp(requested), Limit: scan.getRemainingLimit(),
+				Span: pb.NewSpan(requested), ReadTimestamp: getShardTimestamp(scan.polledShards, scan.readTimestamp, requested), Limit: scan.getRemainingLimit(),
 				Reverse: request.Reverse, WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly,
 			}}}
 		},
@@ -203,7 +203,7 @@ func (scan *pageScan) readShard() {
 // chooseTimestamp fixes the timestamp of a latest scan, and starts again.
 func (scan *pageScan) chooseTimestamp() {
 	scan.job.coordinator.stats.MultiShardReadCount++
-	if scan.request.Strict && !scan.job.coordinator.hasOrderedReads() {
+	if scan.request.Strict {
 		scan.askLeaders()
 		return
 	}
@@ -213,7 +213,7 @@ func (scan *pageScan) chooseTimestamp() {
 // askLeaders starts the scan at the highest timestamp of its leaders, which the other shards then have to log.
 func (scan *pageScan) askLeaders() {
 	if scan.request.Strict || scan.job.coordinator.hasOrderedReads() { // The second round makes every shard reach the timestamp.
-		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, scan.start)
+		scan.job.findStrictTimestamp(spanSet{scan.remaining}, !scan.request.Strict, scan.respond, scan.start)
 		return
 	}
 	scan.needsFence = true

@@ -12,8 +12,8 @@ import (
 )
 
 // A strict read asks each leader twice, and begins the second round after the first has ended. If no key changed between
-// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds. Otherwise the read
-// suspends the commits of its shards. Before version.OrderedReads, it starts again instead, and reads are strict only on request.
+// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds. Otherwise it starts again.
+// From version.OrderedReads on, every other latest read makes one such attempt, and then suspends the commits of its shards.
 
 // strictReadBackoff separates the attempts of a strict read. After maxPageTime, the retries are left to the caller.
 const strictReadBackoff = 2 * time.Millisecond
@@ -22,8 +22,8 @@ func (coordinator *Coordinator) hasOrderedReads() bool {
 	return coordinator.options.MayHaveGate(version.OrderedReads)
 }
 
-// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans.
-func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(readTimestamp uint64)) {
+// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans, or for an ordered one if maySuspend is set.
+func (job *job) findStrictTimestamp(spans spanSet, maySuspend bool, respond Responder, done func(readTimestamp uint64)) {
 	hull, startTime := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, job.getTime()
 	var makeAttempt func()
 	makeAttempt = func() {
@@ -33,14 +33,15 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 				done(readTimestamp)
 				return
 			}
-			attempt.checkUnchanged(spans, reports, readTimestamp, func(failure *pb.Error) {
+			getThrough := func(keyspan.Span) uint64 { return readTimestamp }
+			attempt.checkUnchanged(spans, reports, getThrough, func(failure *pb.Error) {
 				attempt.isCancelled = true
 				switch {
 				case failure == nil:
 					done(readTimestamp)
 				case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
 					respond(&pb.Response{Error: failure})
-				case job.coordinator.hasOrderedReads():
+				case maySuspend:
 					job.findTimestampBySuspension(spans, respond, done)
 				case job.getTime()-startTime < maxPageTime:
 					job.coordinator.scheduleRetry(strictReadBackoff, makeAttempt)
@@ -54,13 +55,13 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 	makeAttempt()
 }
 
-// checkUnchanged fails with ABORTED if a key of spans has changed since its report. Each shard first reaches readTimestamp, which
-// may be zero. done must cancel the job after a failure.
-func (job *job) checkUnchanged(spans spanSet, reports []leaderReport, readTimestamp uint64, done func(*pb.Error)) {
+// checkUnchanged fails with ABORTED if a key of spans has changed since its report. Each shard first reaches the
+// result of getThrough for its report's span. done must cancel the job after a failure.
+func (job *job) checkUnchanged(spans spanSet, reports []leaderReport, getThrough func(keyspan.Span) uint64, done func(*pb.Error)) {
 	remainingCount := len(reports)
 	for _, report := range reports {
 		visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-			query, region := &coordinatorpb.ChangeQuery{Since: report.timestamp, Through: readTimestamp}, keyspan.Span{Start: key, End: report.span.End}
+			query, region := &coordinatorpb.ChangeQuery{Since: report.timestamp, Through: getThrough(report.span)}, keyspan.Span{Start: key, End: report.span.End}
 			for _, span := range spans.findOverlapping(region) {
 				query.Spans = append(query.Spans, pb.NewSpan(span.Intersect(region)))
 			}

@@ -12,10 +12,10 @@ import (
 
 // If the keys of a latest read keep changing, three rounds fix its timestamp. Each begins after the previous one has ended.
 //  1. Each leader suspends its commits, and reports its timestamp. The highest one is the read's.
-//  2. Each leader starts to stamp above that.
+//  2. Each leader starts to stamp above that, and to serve latest reads only at or above it.
 //  3. Each leader resumes, and confirms that its suspension has lasted until then.
 //
-// Every write in the read was sent before the end of round 2, and no other write of its shards was visible by then.
+// The read takes effect at the end of round 2. Every write in it was sent by then, and is in every later read. No other was visible.
 // Rounds 1 and 2 wait for no commit, so concurrent reads cannot deadlock.
 
 // The first timeout of a suspension is minSuspensionTimeout and suspensionRoundTripCount round trips. Each attempt doubles it.

@@ -16,12 +16,13 @@ import (
 // MaxSuspensionTimeout bounds the time for which one read delays a shard's commits.
 const MaxSuspensionTimeout = 2 * time.Second
 
-// commitSuspension keeps the commit index of one leadership at or below lastIndex.
+// commitSuspension keeps the commit index of one leadership at or below lastIndex, until isResumed is set.
 type commitSuspension struct {
 	id, lastIndex, generation uint64
-	// fence is the argument of FenceSuspension, or zero.
-	fence hlc.Timestamp
-	timer env.Timer
+	// fence is the argument of FenceSuspension, or zero. Latest reads wait for it, so none lacks a write that the suspending read has.
+	fence     hlc.Timestamp
+	isResumed bool
+	timer     env.Timer
 }
 
 // SuspendCommits makes a leader commit no entry that it has yet to log, until the suspension id ends or timeout passes.
@@ -44,15 +45,16 @@ func (replica *Replica) SuspendCommits(id uint64, timeout time.Duration) (hlc.Ti
 
 // HasSuspendedCommits reports whether the replica leads, and must not confirm that a write of another home shard may be shown.
 func (replica *Replica) HasSuspendedCommits() bool {
-	return replica.leadership != nil && len(replica.leadership.suspensions) > 0
+	return replica.leadership != nil && replica.leadership.getCommitLimit() != 0
 }
 
-// FenceSuspension makes the leader that has the suspension id stamp above readTimestamp.
+// FenceSuspension makes the leader that has the suspension id stamp above readTimestamp, and serve latest reads at or above it.
 func (replica *Replica) FenceSuspension(id uint64, readTimestamp hlc.Timestamp) *pb.Error {
 	suspension, failure := replica.findSuspension(id)
 	if failure == nil {
 		suspension.fence = readTimestamp
 		replica.StampAbove(readTimestamp)
+		replica.reads.requestReadTimestamp(readTimestamp)
 	}
 	return failure
 }
@@ -75,19 +77,16 @@ func (replica *Replica) ResumeCommits(id uint64, done func(*pb.Error)) {
 		return
 	}
 	leadership := replica.leadership
-	leadership.endSuspension(suspension)
-	// The first wait shows that no later leader existed, and the second one makes the fence durable.
+	suspension.isResumed = true
+	suspension.timer.Cancel()
+	leadership.updateCommitLimit()
+	// A latest read shows that no later leader existed, and waits until the fence is committed.
 	replica.WaitUntilReadable(nil, 0, func(failure *pb.Error) {
-		if failure != nil {
-			done(failure)
-			return
+		if failure == nil && (replica.leadership != leadership || replica.state.Descriptor.Generation != suspension.generation) {
+			failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_ABORTED, "has changed its term or descriptor since suspension %d", id)
 		}
-		replica.WaitUntilReadable(nil, suspension.fence, func(failure *pb.Error) {
-			if failure == nil && (replica.leadership != leadership || replica.state.Descriptor.Generation != suspension.generation) {
-				failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_ABORTED, "has changed its term or descriptor since suspension %d", id)
-			}
-			done(failure)
-		})
+		leadership.endSuspension(suspension)
+		done(failure)
 	})
 }
 
@@ -96,7 +95,7 @@ func (replica *Replica) findSuspension(id uint64) (*commitSuspension, *pb.Error)
 		return nil, failure
 	}
 	for _, suspension := range replica.leadership.suspensions {
-		if suspension.id == id {
+		if suspension.id == id && !suspension.isResumed {
 			return suspension, nil
 		}
 	}
@@ -105,17 +104,31 @@ func (replica *Replica) findSuspension(id uint64) (*commitSuspension, *pb.Error)
 
 func (leadership *leadership) endSuspension(ended *commitSuspension) {
 	ended.timer.Cancel()
+	leadership.suspensions = slices.DeleteFunc(leadership.suspensions, func(other *commitSuspension) bool { return other == ended })
+	leadership.updateCommitLimit()
+}
+
+func (leadership *leadership) updateCommitLimit() {
 	if replica := leadership.replica; replica.leadership == leadership && !replica.isClosed {
-		leadership.suspensions = slices.DeleteFunc(leadership.suspensions, func(other *commitSuspension) bool { return other == ended })
-		leadership.updateCommitLimit()
+		replica.raft.SetCommitLimit(leadership.getCommitLimit())
 		replica.markChanged()
 	}
 }
 
-func (leadership *leadership) updateCommitLimit() {
-	var limit uint64
-	if len(leadership.suspensions) > 0 {
-		limit = leadership.suspensions[0].lastIndex
+// getCommitLimit returns the highest index that may commit, or zero if there is no limit.
+func (leadership *leadership) getCommitLimit() uint64 {
+	for _, suspension := range leadership.suspensions {
+		if !suspension.isResumed {
+			return suspension.lastIndex
+		}
 	}
-	leadership.replica.raft.SetCommitLimit(limit)
+	return 0
+}
+
+// getReadFence returns the lowest timestamp that a new latest read may have.
+func (leadership *leadership) getReadFence() (fence hlc.Timestamp) {
+	for _, suspension := range leadership.suspensions {
+		fence = max(fence, suspension.fence)
+	}
+	return fence
 }

@@ -122,10 +122,13 @@ func TestReadsThatWaitForAnUnresolvedKeyDelayNoOtherKey(t *testing.T) {
 		}
 		require.False(t, scenario.endsWithin(blocked, 100*time.Millisecond))
 		unrelated := scenario.startCall(gateway, newLatestGet(9))
-		return scenario.endsWithin(unrelated, 500*time.Millisecond) && unrelated.response.Error == nil
+		isAnswered := scenario.endsWithin(unrelated, 500*time.Millisecond) && unrelated.response.Error == nil
+		scenario.world.SetFilter(nil)
+		require.NotNil(t, scenario.requireAnswer(blocked, 10*time.Second).Get.Row)
+		return isAnswered
 	}
 	require.True(t, tryUnrelatedGet(1<<10))
-	assert.True(knownbug.ExpectFailure(t, "blocked-reads-delay-healthy-keys"), tryUnrelatedGet(1<<20))
+	require.True(t, tryUnrelatedGet(1<<20))
 }
 
 func TestGatewayDoesNotForwardABatchAboveTheOperationLimit(t *testing.T) {

@@ -18,14 +18,16 @@ func newFirstRowScan(isReverse bool) *pb.Request {
 	return request
 }
 
-func TestNewestPageOfManyShardsNeedsNoEntryAndOneCallPerNode(t *testing.T) {
+func TestNewestPageOfManyShardsNeedsNoEntryAndFewCalls(t *testing.T) {
 	const shardCount, pageCount = 10, 20
 	runScenario(t, func(parameters *parameters) { parameters.shardCount = shardCount }, func(scenario *scenario) {
-		gateway, floorCallCount, otherCallCount := scenario.machines[0], 0, 0
+		gateway, floorCallCount, checkCount, otherCallCount := scenario.machines[0], 0, 0, 0
 		require.Nil(scenario.t, scenario.serveOnGateway(gateway, newFullScan(0)).Error)
 		scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
 			if request := decodeShardRequest(channel, payload); request.GetGetReadTimestamp() || request.GetReachTimestamp() != 0 {
 				otherCallCount++
+			} else if request.GetCheckUnchanged() != nil {
+				checkCount++
 			} else if isFloorRequest(channel, payload) {
 				floorCallCount++
 			}
@@ -47,6 +49,7 @@ func TestNewestPageOfManyShardsNeedsNoEntryAndOneCallPerNode(t *testing.T) {
 		scenario.runFor(200 * time.Millisecond)
 		require.Equal(scenario.t, expected, sumLastIndexes())
 		require.Zero(scenario.t, otherCallCount)
+		require.LessOrEqual(scenario.t, checkCount, 2*pageCount*shardCount)
 		require.LessOrEqual(scenario.t, floorCallCount, (2*pageCount+2)*(founderCount-1)) // A first floor needs a sync, and a second step.
 	})
 }

@@ -72,7 +72,8 @@ func TestLatestReadThatHasALaterPutHasTheEarlierOne(t *testing.T) {
 	}
 }
 
-func TestReadSuspendsCommitsOnlyWhileItsOwnKeysChange(t *testing.T) {
+// Another read suspends commits instead.
+func TestStrictReadFailsOnlyWhileItsOwnKeysChange(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, leader, isWriting := scenario.t, scenario.machines[1], true
 		scenario.world.AddInterceptor(func(from, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
@@ -98,9 +99,14 @@ func TestReadSuspendsCommitsOnlyWhileItsOwnKeysChange(t *testing.T) {
 		require.Zero(t, countSuspensions(makeKey(0), makeKey(2), makeKey(9)))
 		require.EqualValues(t, 1, countSuspensions(makeKey(1), makeKey(9)))
 		require.Zero(t, countSuspensions(makeKey(0), makeKey(1)), "one shard")
+		readKeys := func(keys ...[]byte) *pb.Error {
+			return scenario.serveOnGateway(gateway, &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, Strict: true}}).Error
+		}
+		require.Nil(t, readKeys(makeKey(0), makeKey(2), makeKey(9)))
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_CONFLICT, readKeys(makeKey(1), makeKey(9)).GetCode())
+		require.Nil(t, readKeys(makeKey(0), makeKey(1)), "one shard")
 		isWriting = false
-		scenario.runFor(time.Second)
-		require.Zero(t, countSuspensions(makeKey(1), makeKey(9)))
+		require.Nil(t, readKeys(makeKey(1), makeKey(9)))
 	})
 }
 

@@ -201,3 +201,45 @@ func TestSuspensionOfAParticipantDelaysTheAnswerOfItsHomeShard(t *testing.T) {
 		scenario.requireAnswer(write, 100*time.Millisecond)
 	})
 }
+
+// The read overlaps a put that stays uncommitted on the second shard, and a later put on the first. A get that follows the later put
+// and lacks the uncommitted one shows that the latter takes effect second.
+func TestLatestReadAgreesWithAGetOnTheOrderOfTwoPuts(t *testing.T) {
+	for name, read := range listLatestReads() {
+		for _, isBusy := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isBusy), func(t *testing.T) {
+				runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+					t, firstLeader, secondLeader := scenario.t, scenario.machines[1], scenario.machines[2]
+					scenario.requireAnswer(scenario.startCall(gateway, read), time.Second)
+					scenario.requireAnswer(scenario.startCall(secondLeader, newLatestGet(9)), time.Second)
+					isChecking := false
+					scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+						if isBusy && decodeShardRequest(channel, payload).GetCheckUnchanged() != nil {
+							isChecking = true
+							return 10 * time.Millisecond, false
+						}
+						return 0, false
+					})
+					scenario.dropShardMessages(firstShard + 1)
+					uncommitted := scenario.startCall(secondLeader, newEmptyPut(9))
+					scenario.runFor(10 * time.Millisecond)
+					scenario.servePut(firstLeader, 0)
+					call := scenario.startCall(gateway, read)
+					if isBusy {
+						require.True(t, scenario.runUntil(func() bool { return isChecking }, time.Second))
+						scenario.servePut(firstLeader, 2)
+					}
+					scenario.runFor(30 * time.Millisecond)
+					firstCommit := scenario.servePut(firstLeader, 1)
+					get := scenario.startCall(secondLeader, newLatestGet(9))
+					scenario.runFor(20 * time.Millisecond)
+					scenario.world.SetFilter(nil)
+					secondCommit := scenario.requireAnswer(uncommitted, 5*time.Second).Write.CommitTimestamp
+					timestamp := scenario.requireAnswer(call, 5*time.Second).Scan.ReadTimestamp
+					isSecondLater := scenario.requireAnswer(get, 5*time.Second).Get.Row == nil
+					require.False(t, isSecondLater && secondCommit <= timestamp && timestamp < firstCommit)
+				})
+			})
+		}
+	}
+}
