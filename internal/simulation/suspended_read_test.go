@@ -161,7 +161,9 @@ func TestSuspensionFailsIfAnotherLeaderCouldCommit(t *testing.T) {
 
 		scenario.servePut(leader, 1)
 		scenario.suspendCommits(leader, firstShard, time.Hour)
-		scenario.world.SetFilter(func(from, to identity.NodeID, _ transport.Channel, _ []byte) bool { return from != leader.id && to != leader.id })
+		scenario.world.SetFilter(func(from, to identity.NodeID, _ transport.Channel, _ []byte) bool {
+			return from != leader.id && to != leader.id
+		})
 		require.NotNil(t, scenario.resumeCommits(leader, firstShard))
 		scenario.world.SetFilter(nil)
 		scenario.servePut(gateway, 1)
@@ -173,7 +175,9 @@ func TestSuspensionFailsAfterASplitThatWasLoggedBeforeIt(t *testing.T) {
 		leader := scenario.machines[1]
 		local := leader.findReplica(firstShard)
 		lastIndex := local.Inspect().LastIndex
-		leader.process.Post(func() { leader.node.Store.Split(firstShard, [][]byte{makeKey(2)}, []identity.ShardID{100}, func(*pb.Error) {}) })
+		leader.process.Post(func() {
+			leader.node.Store.Split(firstShard, [][]byte{makeKey(2)}, []identity.ShardID{100}, func(*pb.Error) {})
+		})
 		require.True(scenario.t, scenario.world.RunUntil(func() bool { return local.Inspect().LastIndex > lastIndex }, time.Second))
 		scenario.suspendCommits(leader, firstShard, time.Second)
 		scenario.runFor(100 * time.Millisecond)

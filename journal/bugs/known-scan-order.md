@@ -1,6 +1,6 @@
 # A latest scan has the later of two puts and lacks the earlier
 
-State: open
+State: fixed
 
 - **Found by** the project's own review. A model tester of the clients' record showed it without clock skew.
 - **Symptom.** A client put a key on one shard, waited, and put a key on another. A latest scan returned only the second, even when both
@@ -17,10 +17,9 @@ State: open
   below its timestamp. It fails if one of them cannot commit. A shard that is ahead of the clocks moves the others of the scan ahead too.
   Each write request has 9 more bytes, which are not logged.
 
-## What is left
+## What those fixes left
 
-Both puts are sent while the first call of the read runs, by different clients, and the read is not strict.
-`TestLatestScanThatHasALaterPutHasTheEarlierOne` shows it.
+Both puts are sent while the first call of the read runs, by different clients, and the read is not strict. [The third fix](#third-fix) covers that.
 
 **No protocol has all three of these properties:**
 
@@ -35,7 +34,7 @@ so by 1 both writes are in the read, or neither is. Take the last gap whose writ
 shard, say A. Now move that delivery, and A's next write, before B's write of that gap. With unbounded clock errors no node can tell the
 difference, so the read has the same rows. It has B's write, and lacks A's, which was acknowledged before B's was sent. That contradicts 1.
 
-So any fix gives up 2 or 3. None of these designs suits the default:
+So any fix gives up 2 or 3. These designs were first rejected, by argument:
 
 | Design | Gives up | Why it is worse than the bug |
 |---|---|---|
@@ -59,8 +58,42 @@ confirms its leadership again, and looks up to its latest timestamp. Looking onl
 
 `TestStrictReadThatHasALaterPutHasTheEarlierOne` runs the failing schedule. A third of the simulation's scans are strict, and the checker compares them with the order of the writes.
 
-## Second reading
+## Third fix
 
-Model-labelled, by reading only. **The proof holds, but it shows what a fix costs, and not that none exists.** The backups do not affect it. Property 2 is one of latency and availability, and the designs that
-give it up were rejected by argument, without a measurement. Left to try: make every read of several shards strict, and after a failed check have its leaders withhold the commits of the read's keys until
-all have passed its timestamp. Only contended reads would then delay writes. It needs a timeout that fails the read and releases them.
+A model-labelled second reading found that the proof shows what a fix costs, and not that none exists. The fix gives up property 2, but only for a read whose keys change.
+
+From cluster version 5, every latest read of several shards makes one strict attempt. For a scan, the floor poll is its first round. If the check fails, the leaders
+[suspend their commits](../../docs/architecture.md#a-read) until all of them stamp above the read's timestamp. The limit is on Raft's commit index, so it covers
+acknowledgements, gets, followers and feeds alike.
+
+| Hazard | Rule | Test that fails without it |
+|---|---|---|
+| An omitted write is acknowledged before another shard is fenced | The commit limit, and the fence | `TestReadThatSuspendsCommitsHasTheEarlierPutIfItHasTheLaterOne` |
+| A suspension expires | The later rounds fail without it, so no answer depends on the timeout | The same, with a delay of 300 ms |
+| A new leader commits | The last round confirms the term | `TestSuspensionFailsIfAnotherLeaderCouldCommit` |
+| The child of a split commits | It compares the generation | `TestSuspensionFailsAfterASplitThatWasLoggedBeforeIt` |
+| A home shard has shown a write that is still prepared | The report includes the floor | `TestSuspensionCoversAnAcknowledgedWriteThatIsStillPrepared` |
+| It shows one during the suspension | The leader refuses that floor poll | `TestSuspensionOfAParticipantDelaysTheAnswerOfItsHomeShard` |
+| A later get lacks a write that the read has | Latest reads wait for the fence, and a poll reports only committed timestamps | `TestLatestReadAgreesWithAGetOnTheOrderOfTwoPuts` |
+
+The first version lacked the last rule, and let a polled scan look only for writes above its timestamp. That ordered the writes, but not the gets between them.
+
+**Strict reads are unchanged.** A suspending read can have a write whose home shard is outside the read, and which that shard decides after the second round. A get of the write's key
+on the home shard can still lack it then. To wait for such decisions would deadlock with the suspensions of other reads, so the promise of one instant stays with strict reads.
+
+**Tests.** `TestLatestReadThatHasALaterPutHasTheEarlierOne` is the former expected failure. `TestOverlappingReadsOfBusyKeysStarveNeitherReadsNorWrites` runs 400 reads beside 2,000 puts per second.
+The simulation's checker holds every latest scan and multi-get to the order, unless the run starts below cluster version 5. Without the fix, 1 of the first 300 seeds fails.
+Five processes on one machine did not show the bug before the fix, in about 35,000 reads beside alternating puts.
+
+**Cost.**
+
+- A latest read of several shards sends one more request to each, which takes a round trip and a confirmation. A multi-get's shards logged its timestamp before, too.
+- If its keys have changed, it takes three more rounds, and an empty entry on each shard that is below its timestamp.
+- During two of those rounds, all writes of those shards wait, and during one their latest reads. One slow leader therefore slows the others, by up to 2 s for each attempt.
+  With 100 ms of delay to one leader, the longest simulated put took 203 ms instead of 21. Without a delay it took 21 to 27 ms, against 19 to 21 without reads.
+- A gateway that stops between the rounds delays them until the timeout, which is about 50 ms for a first attempt.
+
+These are medians in ms, from three alternating runs of 3 s, of five processes on three shared cores. One caller puts a key on each of two shards in turn, one scans both, and one gets both.
+The machine's load changed between the runs, so the ratio to the put says more than the times.
+
+MEASUREMENTS
