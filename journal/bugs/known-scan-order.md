@@ -83,17 +83,25 @@ on the home shard can still lack it then. To wait for such decisions would deadl
 
 **Tests.** `TestLatestReadThatHasALaterPutHasTheEarlierOne` is the former expected failure. `TestOverlappingReadsOfBusyKeysStarveNeitherReadsNorWrites` runs 400 reads beside 2,000 puts per second.
 The simulation's checker holds every latest scan and multi-get to the order, unless the run starts below cluster version 5. Without the fix, 1 of the first 300 seeds fails.
-Five processes on one machine did not show the bug before the fix, in about 35,000 reads beside alternating puts.
+Five processes on one machine did not show the bug before the fix, in over 30,000 reads beside alternating puts.
 
 **Cost.**
 
 - A latest read of several shards sends one more request to each, which takes a round trip and a confirmation. A multi-get's shards logged its timestamp before, too.
 - If its keys have changed, it takes three more rounds, and an empty entry on each shard that is below its timestamp.
 - During two of those rounds, all writes of those shards wait, and during one their latest reads. One slow leader therefore slows the others, by up to 2 s for each attempt.
-  With 100 ms of delay to one leader, the longest simulated put took 203 ms instead of 21. Without a delay it took 21 to 27 ms, against 19 to 21 without reads.
+  With 100 ms of delay to one leader, the longest simulated put took 203 ms instead of 21. Without a delay it took 20 to 27 ms, against 19 to 21 without reads. Both predate the last rule above.
 - A gateway that stops between the rounds delays them until the timeout, which is about 50 ms for a first attempt.
 
 These are medians in ms, from three alternating runs of 3 s, of five processes on three shared cores. One caller puts a key on each of two shards in turn, one scans both, and one gets both.
 The machine's load changed between the runs, so the ratio to the put says more than the times.
 
-MEASUREMENTS
+| Load | Request | Before | After |
+|---|---|---|---|
+| No puts | Scan | 0.4, 0.4, 0.4 | 0.6, 0.6, 0.6 |
+| | Multi-get | 0.3, 0.4, 0.4 | 0.6, 0.5, 0.5 |
+| With the puts | Scan | 0.6, 1.4, 0.7 | 1.2, 1.6, 1.1 |
+| | Multi-get | 0.6, 1.3, 0.7 | 1.2, 1.6, 1.1 |
+| | Put | 0.6, 1.2, 0.6 | 0.6, 0.9, 0.6 |
+
+No read failed. The throughput at `peak` was not measured.
