@@ -95,7 +95,7 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 		get.readTimestamp = readTimestamp
 		get.readSpan(hull)
 	}
-	if !get.isStrict {
+	if !get.isStrict && !get.job.coordinator.hasOrderedReads() {
 		get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, readAt)
 		return
 	}
@@ -103,7 +103,7 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 	for index, key := range get.keys {
 		spans[index] = keyspan.FromKey(key)
 	}
-	get.job.findStrictTimestamp(spans, get.respond, readAt)
+	get.job.findStrictTimestamp(spans, !get.isStrict, get.respond, readAt)
 }
 
 func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {
