@@ -180,7 +180,8 @@ func TestHoldThatATakeOverHasShortenedReturnsWithALaterBase(t *testing.T) {
 	first.purgeRow()
 	beforeHold := first.createBackup()
 	held := first.holdRow()
-	afterHold := first.createBackup()
+	first.createBackup()
+	afterHold := first.putKeys(0, 9) // Under a schedule, the held key's base can be later than the others.
 	first.waitForAllWrites()
 
 	second := first.startNextCluster()
