@@ -54,7 +54,7 @@
 | [The largest cross-shard batch of small keys takes a node beyond its memory](known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | fixed |
-| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | open |
+| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | fixed |
 | [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
@@ -77,7 +77,7 @@
 | [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |
-| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | open |
+| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | partly fixed |
 | [A request ID that is reused for another home shard applies again](reused-request-id.md) | outside the fault model |
 | [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](seal-removal-unseals-tenant.md) | fixed |
 | [A receipt stays erased while a restored disk that never reported holds the rows](unreported-restored-disk.md) | unfixable |
@@ -386,7 +386,7 @@
 | [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | fixed |
 | [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | fixed |
 | [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
-| [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | open |
+| [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | fixed |
 | [All versions of one key go into one change file](change-file-unbounded.md) | open |
 | [A voter that missed the end of a merge gets a later child as unproven](child-after-missed-merge-unproven.md) | open |
 | [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | fixed |
@@ -473,7 +473,7 @@
 | [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | fixed |
 | [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
 | [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | open |
-| [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | open |
+| [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | fixed |
 | [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |
 | [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | open |
 | [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
@@ -531,7 +531,7 @@
 | [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
 | [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
 | [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | fixed |
-| [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | open |
+| [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | partly fixed |
 | [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
 | [A brief forward step of most clocks deletes every earlier backup](clock-step-deletes-backups.md) | fixed |
 | [After a brief forward step of most clocks, the default restore omits later writes](clock-step-freezes-restore-point.md) | fixed |
@@ -566,7 +566,7 @@
 | [Removed seals use up their user's reserve](seal-reserve-never-refunded.md) | fixed |
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
-| [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | open |
+| [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | fixed |
 | [The undo of one purge returned rows that only another had removed](undo-returns-surviving-rows.md) | fixed |
 | [Unresolved writes with over 256 keys stop the backups of all keys between them](unresolved-batch-stalls-neighbors.md) | fixed |
 | [After a power loss, one cut link keeps a shard without a leader](cut-link-blocks-election-after-power-loss.md) | open |
@@ -600,3 +600,8 @@
 | [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
 | [A policy removes rows early if they were written during a step backwards that the directory never learned of](unreported-clock-step-removes-young-rows.md) | open |
 | [After a step forwards, a shorter `--keep` was refused although every base was recent](wall-time-ages-backup-bases.md) | fixed |
+| [`recover finish` did not compare the shards' policies if the cluster version was lost](finish-skips-policies-after-lost-version.md) | fixed |
+| [A restore could give a held tombstone the ID of another purge](held-tombstone-gets-other-id.md) | fixed |
+| [A latest read fails with BELOW_GC_THRESHOLD after a long stall](latest-read-below-gc-threshold.md) | fixed |
+| [A node without the restore's record did not pause the retention policies](retention-precedes-restore-record.md) | fixed |
+| [A take-over did not count a cluster that was still restoring as a running writer](take-over-ignores-restoring-writer.md) | fixed |
