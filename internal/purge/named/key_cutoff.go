@@ -3,6 +3,8 @@ package named
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -53,15 +55,47 @@ func (named *namedWrite) isFirstRun() bool {
 }
 
 // checkNewerRows calls done, unless the request would complete another run and delete a key that was written since that began.
-func (named *namedWrite) checkNewerRows(done func()) {
+// It then calls refuse with that key.
+func (named *namedWrite) checkNewerRows(refuse func(key []byte), done func()) {
 	if named.isFirstRun() {
 		done()
 	} else {
-		named.checkKeys(named.write.ListDeletedKeys(), pb.MaxMultiGetKeyCount, done)
+		named.checkKeys(named.write.ListDeletedKeys(), pb.MaxMultiGetKeyCount, refuse, done)
 	}
 }
 
-func (named *namedWrite) checkKeys(keys [][]byte, maxKeyCount int, done func()) {
+// refuseRerun responds once no run of the name can remove the newer row of key. The claim's ID must be unable to commit, or
+// belong to a verified write. With an unlisted run as the first, every later write is verified, and no release frees the name.
+func (named *namedWrite) refuseRerun(key []byte) {
+	respond := func() {
+		named.refuseNewerRow(key, "this run has removed nothing, and no other run of the name removes that row")
+	}
+	runIDs := listRuns(named.claim)
+	if runIDs[0] == unlistedRunID {
+		respond()
+		return
+	}
+	claim := proto.CloneOf(named.claim)
+	runIDs[0] = unlistedRunID
+	claim.RunIds = runIDs
+	if named.storesKeyCutoff() {
+		claim.KeyCutoff = named.getKeyCutoff()
+	}
+	named.replaceClaim(claim, respond)
+}
+
+// refusePreview does not end the interrupted run, because a preview changes nothing.
+func (named *namedWrite) refusePreview(key []byte) {
+	named.refuseNewerRow(key, "a rerun is refused. Until then, a delayed request of the interrupted run may still commit")
+}
+
+func (named *namedWrite) refuseNewerRow(key []byte, consequence string) {
+	named.respondIfFailed(pb.NewInvalidError("the purge name %q belongs to an interrupted run, and the key %.200q was written after that "+
+		"run's cutoff %d. A point delete would remove the newer row, so %s; check the keys, and repeat the purge under another name",
+		named.name, key, named.getKeyCutoff(), consequence))
+}
+
+func (named *namedWrite) checkKeys(keys [][]byte, maxKeyCount int, refuse func(key []byte), done func()) {
 	if len(keys) == 0 {
 		done()
 		return
@@ -76,17 +110,15 @@ func (named *namedWrite) checkKeys(keys [][]byte, maxKeyCount int, done func()) 
 		index := slices.IndexFunc(page.Rows, func(row *pb.Row) bool { return row.Timestamp > named.getKeyCutoff() })
 		switch {
 		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && keyCount > 1: // The rows exceed the size limit.
-			named.checkKeys(keys, keyCount/2, done)
+			named.checkKeys(keys, keyCount/2, refuse, done)
 		case response.Error != nil:
 			respondUnavailable(response.Error.Message)
 		case err != nil:
 			respondUnavailable(err.Error())
 		case index >= 0:
-			named.respondIfFailed(pb.NewInvalidError("the purge name %q belongs to an interrupted run, and the key %.200q was written after that "+
-				"run's cutoff %d. A point delete would remove the newer row, so this run has removed nothing. A delayed request of that run "+
-				"may still commit; check the keys, and repeat the purge under another name", named.name, page.Rows[index].Key, named.getKeyCutoff()))
+			refuse(page.Rows[index].Key)
 		default:
-			named.checkKeys(keys[keyCount:], maxKeyCount, done)
+			named.checkKeys(keys[keyCount:], maxKeyCount, refuse, done)
 		}
 	})
 }

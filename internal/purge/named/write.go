@@ -277,7 +277,7 @@ func (named *namedWrite) inheritClaim() {
 		inherited.KeyCutoff = named.getKeyCutoff()
 	}
 	if !named.respondIfFailed(named.checkClaimedCutoff()) {
-		named.checkNewerRows(func() { named.claimAndSend(inherited) })
+		named.checkNewerRows(named.refuseRerun, func() { named.claimAndSend(inherited) })
 	}
 }
 
@@ -302,7 +302,7 @@ func (named *namedWrite) sendWrite() {
 	if named.storesKeyCutoff() && !named.isFirstRun() {
 		write.Plan = &pb.CommitPlan{KeyCutoff: named.getKeyCutoff()}
 	}
-	named.checkNewerRows(func() { named.options.SendPurge(write, named.handleAnswer) })
+	named.checkNewerRows(named.refuseRerun, func() { named.options.SendPurge(write, named.handleAnswer) })
 }
 
 // handleAnswer continues after the write was sent.
@@ -349,7 +349,9 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 			named.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
 				previewRerun := func() {
 					if !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
-						named.checkNewerRows(func() { done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true}) })
+						named.checkNewerRows(named.refusePreview, func() {
+							done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
+						})
 					}
 				}
 				if result.GetWrite() == nil || named.isClaimGivenUp() {
