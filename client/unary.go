@@ -136,8 +136,9 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		case hasID && !mayHaveApplied && code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED && uint64(failure.Timestamp) > change.GetId().Timestamp:
 			change.GetId().Timestamp = uint64(failure.Timestamp) // The home shard accepts only IDs with this timestamp.
 			continue
-		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can still apply with it.
-			*fence, mayHaveApplied = nil, len(sealSpans) > 0
+		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE:
+			// This attempt has not applied. Only for a change of seals or policies can an earlier one still apply with the fence.
+			*fence, mayHaveApplied = nil, mayHaveApplied && len(sealSpans) > 0
 			continue
 		case fence != nil && code == pb.ErrorCode_ERROR_CODE_ABORTED: // A later change has reversed this one.
 			return nil, newUnknownChangeError(failure)

@@ -85,7 +85,7 @@ export class Retry {
     if (failure.code === "OUTCOME_UNKNOWN" || failure.code === "UNRECOGNIZED") {
       this.mayHaveApplied = true;
     } else if (this.isFencedChange) {
-      this.mayHaveApplied ||= !failure.isFinal && failure.code !== "UNKNOWN_METHOD";
+      this.mayHaveApplied ||= !failure.isFinal && failure.code !== "UNKNOWN_METHOD" && failure.code !== "STALE_FENCE";
     } else if (RECORDED_CODES.includes(failure.code)) {
       this.mayHaveApplied = false;
     }

@@ -202,6 +202,17 @@ test("a purge with a seal has a fence that a later removal of the seal makes sta
   await assert.rejects(db.put(["sealed", 1], value), { code: "SEALED" });
 });
 
+test("a refusal after a stale fence is certain, unless an earlier attempt may have applied", async () => {
+  for (const [codes, expectedCode] of [
+    [["STALE_FENCE", "PRECONDITION_FAILED"], "PRECONDITION_FAILED"],
+    [["UNAVAILABLE", "STALE_FENCE", "PRECONDITION_FAILED"], "OUTCOME_UNKNOWN"],
+  ] as const) {
+    const remainingCodes = [...codes];
+    proxy.interceptMethod(methods.setRetention, () => injectFailure(remainingCodes.shift() ?? "INVALID_ARGUMENT"));
+    await assert.rejects(client.retention.set(span, 3600, { ifPolicyId: "policy" }), { code: expectedCode });
+  }
+});
+
 test("a change of a hold keeps its fence, and is unknown after any retry", async () => {
   const fences: unknown[] = [];
   proxy.interceptMethod(methods.createHold, ({ fence }) => injectFailure(fences.push(fence) === 1 ? "UNAVAILABLE" : "PERMISSION_DENIED"));

@@ -82,7 +82,8 @@ class Retry:
         elif failure.code in _RECORDED_CODES:
             # The cluster records these results under the request ID, so they hold for every attempt.
             self.may_have_applied = False
-        self.has_retryable_failure |= not failure.is_final
+        # STALE_FENCE shows that its attempt has not applied.
+        self.has_retryable_failure |= not failure.is_final and failure.code != kv_pb2.ERROR_CODE_STALE_FENCE
         self.may_have_claimed |= not failure.is_final and failure.code != kv_pb2.ERROR_CODE_OVERLOADED
         delay = random.uniform(self._backoff / 2, self._backoff)
         if failure.is_final or self.get_remaining_seconds() <= 2 * delay:
