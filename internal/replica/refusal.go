@@ -144,7 +144,10 @@ func (proposer *proposer) checkMerge(next candidate) *pb.Error {
 
 func (proposer *proposer) checkRequestID(next candidate) *pb.Error {
 	if next.write != nil {
-		return proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp()))
+		if failure := proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp())); failure != nil {
+			return failure
+		}
+		return proposer.replica.checkResultMemory(next.write)
 	}
 	return proposer.replica.checkPreparedID(next.command.GetPrepare())
 }

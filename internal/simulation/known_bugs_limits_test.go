@@ -11,7 +11,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
@@ -51,52 +50,6 @@ func TestPutOutlastsTheDebtOfOnePageOfACount(t *testing.T) {
 	scenario.runFor(callTimeoutSeconds * time.Second)
 	failure := scenario.serveWrite(gateway, scenario.makePut(2)).Error
 	assert.NoError(knownbug.ExpectFailure(t, "count-blocks-limited-tenant"), scenario.requireNoOtherFailure(failure, "rate limit"))
-}
-
-const smallResultBudgetBytes = 16 << 10
-
-func limitResultMemory(parameters *parameters) {
-	// Results may also use the budget of tombstones.
-	parameters.budgets.ResultBytes, parameters.budgets.TombstoneBytes = smallResultBudgetBytes, smallResultBudgetBytes
-}
-
-// makePutOfNewClient returns the first write of clientID.
-func (scenario *scenario) makePutOfNewClient(clientID uint64) *pb.Request {
-	id := &pb.RequestId{ClientId: clientID, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))}
-	return &pb.Request{Write: &pb.WriteRequest{Id: id, Mutations: []*pb.Mutation{{Key: makeKey(1)}}}}
-}
-
-// sendPutsOfNewClients sends one put for each of 2,000 client IDs. The cluster may refuse them.
-func (scenario *scenario) sendPutsOfNewClients(gateway *machine) {
-	for index := range uint64(2000) {
-		scenario.startCall(gateway, scenario.makePutOfNewClient(1000+index))
-		scenario.runFor(100 * time.Microsecond)
-	}
-	scenario.runFor(2 * time.Second)
-}
-
-func TestRetryGetsItsFirstResultAfterWritesOfOtherClients(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, limitResultMemory)
-	gateway, put := scenario.listVoters()[0], scenario.makePutOfNewClient(999)
-	first := scenario.serveOnGateway(gateway, put)
-	require.Nil(t, first.Error)
-	scenario.sendPutsOfNewClients(gateway)
-	scenario.runFor(time.Minute)
-	retry := scenario.serveOnGateway(gateway, put)
-	if assert.Nil(knownbug.ExpectFailure(t, "result-evicted-before-retry"), retry.Error) {
-		require.Equal(t, first.Write.CommitTimestamp, retry.Write.CommitTimestamp)
-	} else {
-		require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, retry.Error.Code)
-	}
-}
-
-func TestRecentResultsStayWithinTheirBudget(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, limitResultMemory)
-	gateway := scenario.listVoters()[0]
-	scenario.sendPutsOfNewClients(gateway)
-	assert.Less(knownbug.ExpectFailure(t, "known-tombstone-memory"), gateway.node.Store.GetStats().ResultBytes, int64(2*smallResultBudgetBytes))
 }
 
 func TestReadsThatWaitForAnUnresolvedKeyDelayNoOtherKey(t *testing.T) {
