@@ -49,9 +49,9 @@ func (named *namedWrite) getKeyCutoff() uint64 {
 	}
 }
 
-// isFirstRun reports whether the request belongs to the earliest run that depends on the stored claim.
+// isFirstRun reports whether the request belongs to the earliest run that depends on the stored claim. A preview has no run.
 func (named *namedWrite) isFirstRun() bool {
-	return listRuns(named.claim)[0] == named.proposed.RunId
+	return named.proposed.RunId != unlistedRunID && listRuns(named.claim)[0] == named.proposed.RunId
 }
 
 // checkNewerRows calls done, unless the request would complete another run and delete a key that was written since that began.
