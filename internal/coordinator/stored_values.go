@@ -22,7 +22,8 @@ const (
 )
 
 // CutoffFinder calls done with the highest cutoff of the purges of key that committed in (after, through], or with zero.
-type CutoffFinder func(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error))
+// It omits those that are undone or given up, and sets hasOmitted if there is one.
+type CutoffFinder func(key []byte, after, through hlc.Timestamp, done func(cutoff hlc.Timestamp, hasOmitted bool, failure *pb.Error))
 
 // comparedWrite is the write of one FindOtherValue.
 type comparedWrite struct {
@@ -30,20 +31,21 @@ type comparedWrite struct {
 	findCutoff CutoffFinder
 }
 
-// FindOtherValue reports whether the write id, which committed at commit, stored another value than a put of mutations.
+// FindOtherValue reports whether write stored another value than a put of mutations.
 // It ignores the versions that no read can return, such as one that has lost a tie. Unless findCutoff is nil,
 // it also ignores the row of a key that was purged since: only a load can have stored that, maybe with another value.
-func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, findCutoff CutoffFinder,
+// With has_version_ids it ignores every loaded row, unless an undo may have returned the write's own.
+func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, write *coordinatorpb.CommittedWrite, findCutoff CutoffFinder,
 	done func(isFound bool, failure *pb.Error),
 ) {
 	var puts []*pb.Mutation
 	for _, mutation := range mutations {
-		if key, value := shardpb.ComputeMutation(mutation, hlc.Timestamp(commit), nil); !mutation.Delete && !mutation.IsAdd() {
+		if key, value := shardpb.ComputeMutation(mutation, hlc.Timestamp(write.CommitTimestamp), nil); !mutation.Delete && !mutation.IsAdd() {
 			puts = append(puts, &pb.Mutation{Key: key, Value: value})
 		}
 	}
 	slices.SortFunc(puts, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
-	coordinator.compareGroups(puts, comparedWrite{&coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, findCutoff}, done)
+	coordinator.compareGroups(puts, comparedWrite{write, findCutoff}, done)
 }
 
 // compareGroups is comparePuts for sorted puts. It first excludes those that a multi-get shows not to differ.
@@ -143,28 +145,33 @@ func (coordinator *Coordinator) comparePut(put *pb.Mutation, write comparedWrite
 			done(false, response.Error)
 			return
 		}
-		// The row may be that of another write with the same timestamp.
-		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
-			return &coordinatorpb.ShardRequest{HasVersionOf: write.CommittedWrite}
-		}
-		job := &job{coordinator: coordinator, timeout: requestTimeout}
-		readTimestamp := response.Get.ReadTimestamp
-		job.newKeyCall(put.Key, buildRequest, func(response *coordinatorpb.ShardResponse) {
-			if !response.HasVersion || readTimestamp <= commit || write.findCutoff == nil {
-				done(response.HasVersion, response.Error)
-				return
+		// The row may be that of another write with the same timestamp, or of a load.
+		checkVersion := func(requiresID bool) {
+			buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+				return &coordinatorpb.ShardRequest{HasVersionOf: &coordinatorpb.CommittedWrite{Id: write.Id, CommitTimestamp: commit, HasVersionIds: requiresID}}
 			}
-			write.findCutoff(put.Key, hlc.Timestamp(commit), hlc.Timestamp(readTimestamp), func(cutoff hlc.Timestamp, failure *pb.Error) {
-				done(failure == nil && uint64(cutoff) < commit, failure)
-			})
-		}).start()
+			job := &job{coordinator: coordinator, timeout: requestTimeout}
+			job.newKeyCall(put.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { done(response.HasVersion, response.Error) }).start()
+		}
+		readTimestamp := response.Get.ReadTimestamp
+		if readTimestamp <= commit || write.findCutoff == nil {
+			checkVersion(false)
+			return
+		}
+		write.findCutoff(put.Key, hlc.Timestamp(commit), hlc.Timestamp(readTimestamp), func(cutoff hlc.Timestamp, hasOmitted bool, failure *pb.Error) {
+			if failure != nil || uint64(cutoff) >= commit {
+				done(false, failure)
+			} else {
+				checkVersion(write.HasVersionIds && !hasOmitted)
+			}
+		})
 	})
 }
 
 func (handler *shardHandler) findVersion(descriptor *pb.ShardDescriptor) {
 	write := handler.request.HasVersionOf
 	handler.coordinator.options.Store.Inspector.HasVersion(handler.shardID, handler.request.Key, hlc.Timestamp(write.CommitTimestamp),
-		shardpb.ConvertRequestID(write.Id), func(hasVersion bool, failure *pb.Error) {
+		shardpb.ConvertRequestID(write.Id), write.HasVersionIds, func(hasVersion bool, failure *pb.Error) {
 			handler.finishCovered(descriptor, &coordinatorpb.ShardResponse{HasVersion: hasVersion, Error: failure})
 		})
 }
@@ -185,7 +192,8 @@ func (coordinator *Coordinator) readOldestRows(buildRequest func(readTimestamp u
 
 // VerifyRetry responds with result unless write has other values than the write that it belongs to.
 func (coordinator *Coordinator) VerifyRetry(write *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
-	coordinator.FindOtherValue(write.Mutations, write.Id, result.CommitTimestamp, nil, func(isFound bool, failure *pb.Error) {
+	committed := &coordinatorpb.CommittedWrite{Id: write.Id, CommitTimestamp: result.CommitTimestamp}
+	coordinator.FindOtherValue(write.Mutations, committed, nil, func(isFound bool, failure *pb.Error) {
 		switch {
 		case isFound:
 			respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,

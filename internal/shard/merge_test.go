@@ -311,6 +311,7 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"first_range_delete_timestamp": new(inheritField("30", "20", "20")),
 	"cluster_version":              new(inheritField("2", "2", "2")),
 	"undone_purge_ids":             new(inheritField("['a', 'c']", "['b', 'c']", "['a', 'b', 'c']")),
+	"named_runs":                   new(inheritField(targetNamedRuns, sourceNamedRuns, joinedNamedRuns)),
 	"restore":                      new(inheritField("{id: 1 is_finished: true}", "{id: 2 is_finished: true}", "{id: 2 is_finished: true}")),
 	"rejoins":                      new(inheritField("{timestamp: 5}", "{timestamp: 6}", "{timestamp: 5}")),
 	"receipts":                     {target: "{name: 'p'}", merged: "{name: 'p'}", parent: "{name: 'p'}"},

@@ -82,7 +82,7 @@ func TestSourceTimestampDoesNotChangeTheRule(t *testing.T) {
 		script.runLine("21 write [a,m) cutoff:19")
 		require.Contains(t, script.runLine("read 21 [a,m)"), "k=copy")
 		script.requireAgreement(firstShardID, func(machine *Machine) string {
-			isStored, err := machine.HasVersion([]byte("k"), 20, shardpb.ConvertRequestID(&pb.RequestId{ClientId: 100, Sequence: 1, Timestamp: 1}))
+			isStored, err := machine.HasVersion([]byte("k"), 20, shardpb.ConvertRequestID(&pb.RequestId{ClientId: 100, Sequence: 1, Timestamp: 1}), false)
 			require.NoError(t, err)
 			require.True(t, isStored)
 			return ""

@@ -34,6 +34,8 @@ type State struct {
 	FirstPointDelete, FirstRangeDelete hlc.Timestamp
 	// UndonePurgeIDs name the purges whose rows a load may have restored. Split-off shards inherit them.
 	UndonePurgeIDs UndonePurgeIDs
+	// NamedRuns may be nil. Split-off shards inherit it.
+	NamedRuns *shardpb.NamedRuns
 	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
 	HighestCutoff hlc.Timestamp
 	// Split-off shards inherit Exposure.

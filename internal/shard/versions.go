@@ -47,7 +47,7 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 
 // HasVersion reports whether a read can return the version of key that the write id stored at commit.
 // A refusal is returned as a *pb.Error.
-func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombstone.RequestID) (bool, error) {
+func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombstone.RequestID, requiresID bool) (bool, error) {
 	state := machine.GetState()
 	readTimestamp := max(commit, state.GetReadThreshold())
 	view, failure := machine.acquireViewForState(state, keyspan.FromKey(key), readTimestamp)
@@ -55,7 +55,7 @@ func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombston
 		return false, failure
 	}
 	defer view.Release()
-	return view.IsWrittenBy(key, readTimestamp, commit, id)
+	return view.IsWrittenBy(key, readTimestamp, commit, id, requiresID)
 }
 
 // acquireHistoryView returns a view that has all versions of query.

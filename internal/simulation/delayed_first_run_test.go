@@ -21,7 +21,9 @@ func TestRefusedRerunOfPointDeletesEndsTheFirstRun(t *testing.T) {
 				write.Purge.RunId, write.Purge.KeepsClaim = runID, true
 				return write
 			}
-			serve := func(write *pb.WriteRequest) *pb.Error { return scenario.serveOnGateway(gateway, &pb.Request{Write: write}).Error }
+			serve := func(write *pb.WriteRequest) *pb.Error {
+				return scenario.serveOnGateway(gateway, &pb.Request{Write: write}).Error
+			}
 			require.Nil(t, serve(makeClaimOnly(makeRun(1))))
 			delayed, rerun := makeRun(1), makeClaimOnly(makeRun(2))
 			if name != "refused claim" {

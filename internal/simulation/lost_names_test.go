@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // startLostNameScenario moves the data shard to five other nodes than the directory's. giveUp runs operations, and then
@@ -77,10 +79,17 @@ func (scenario *scenario) finishRecoveryThrough(gateway *machine) {
 	}))
 }
 
+// giveUpClaim loses the name "job" of a run that has reached no data shard.
+func (scenario *scenario) giveUpClaim(gateway *machine, giveUp func(operations func())) (response *pb.WriteResponse) {
+	claim := makeClaimOnly(scenario.makePurge("job", 1))
+	claim.Cutoff, claim.Purge.CutoffArgument = scenario.servePut(gateway, 1), pb.DefaultCutoffArgument
+	giveUp(func() { response = scenario.servePurge(gateway, claim) })
+	return response
+}
+
 func TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished(t *testing.T) {
 	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
-	var first *pb.WriteResponse
-	giveUp(func() { first = scenario.servePurge(gateway, scenario.makePurge("job", 1)) })
+	first := scenario.giveUpClaim(gateway, giveUp)
 	scenario.runFor(time.Minute)
 	scenario.servePut(gateway, 1)
 	scenario.servePut(gateway, 4)
@@ -103,11 +112,50 @@ func TestUnknownNameNeedsAnExplicitCutoffUntilTheRecoveryIsFinished(t *testing.T
 	require.False(t, scenario.hasRow(gateway, 4))
 }
 
-// The operator finishes the recovery although a lost purge will be rerun.
+// The operator finishes the recovery although lost purges will be rerun.
 func TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped(t *testing.T) {
 	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
-	giveUp(func() { scenario.servePurge(gateway, scenario.makePurge("job", 1)) })
+	var first *pb.WriteResponse
+	giveUp(func() {
+		first = scenario.servePurge(gateway, scenario.makePurge("job", 1))
+		scenario.servePurge(gateway, scenario.makeKeyPurge("by key", 2))
+	})
+	scenario.finishRecoveryThrough(gateway)
+	for index := range shard.MaxNamedRunCount + 1 {
+		scenario.servePurge(gateway, scenario.makePurge(fmt.Sprint("later job ", index), 5))
+	}
 	scenario.runFor(time.Minute)
+	for _, keyIndex := range []int{1, 2, 4} {
+		scenario.servePut(gateway, keyIndex)
+	}
+	require.ErrorContains(t, scenario.serveWrite(gateway, scenario.makePurge("job", 4)).Error, "other spans")
+	require.ErrorContains(t, scenario.serveWrite(gateway, scenario.makeKeyPurge("by key", 2)).Error, "never applies twice")
+	rerun := scenario.servePurge(gateway, scenario.makePurge("job", 1))
+	require.Equal(t, first.Cutoff, rerun.Cutoff)
+	require.Equal(t, rerun.PurgeId, scenario.servePurge(gateway, scenario.makePurge("job", 1)).PurgeId)
+	for _, keyIndex := range []int{1, 2, 4} {
+		require.True(t, scenario.hasRow(gateway, keyIndex))
+	}
+}
+
+func TestNameThatAShardRemembersIsFreeOnceItsReceiptHasExpired(t *testing.T) {
+	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
+	giveUp(func() { scenario.servePurge(gateway, scenario.makePurge("lost", 1)) })
+	scenario.finishRecoveryThrough(gateway)
+	scenario.servePurge(gateway, scenario.makePurge("kept", 2))
+	scenario.setReceiptRetention(gateway, 1)
+	scenario.runFor(3 * time.Minute)
+	for index, name := range []string{"lost", "kept"} {
+		scenario.servePut(gateway, 1+index)
+		scenario.servePurge(gateway, scenario.makePurge(name, 1+index))
+		require.False(t, scenario.hasRow(gateway, 1+index))
+	}
+}
+
+// Only the lost disks knew the first run.
+func TestRerunKeepsItsCutoffAfterTheClaimOfAnInterruptedRunIsLost(t *testing.T) {
+	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
+	scenario.giveUpClaim(gateway, giveUp)
 	scenario.servePut(gateway, 1)
 	scenario.finishRecoveryThrough(gateway)
 	scenario.servePurge(gateway, scenario.makePurge("job", 1))

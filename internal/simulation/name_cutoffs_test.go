@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -136,23 +137,32 @@ func (cluster *backupCluster) visitAgingClusters(visit func(*backupCluster)) {
 }
 
 func TestRerunIsNotComparedWithALoadedRow(t *testing.T) {
-	for _, name := range []string{"range delete", "named point delete", "unnamed point delete"} {
+	for _, name := range []string{"range delete", "named point delete", "unnamed point delete", "unnamed point delete in one shard"} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startSource(t)
-			first := cluster.commitWrite(cluster.makeBatch("job", 1))
-			var checked assert.TestingT = t
+			source := startSource(t)
+			makeBatch := func(cluster *backupCluster) *pb.WriteRequest {
+				batch := cluster.makeBatch("job", 1)
+				if strings.HasSuffix(name, "in one shard") {
+					batch.Mutations = batch.Mutations[:1]
+				}
+				return batch
+			}
+			first := source.commitWrite(makeBatch(source))
 			switch name {
 			case "range delete":
-				cluster.commitWrite(cluster.makePurge("", 2))
+				source.commitWrite(source.makePurge("", 2))
 			case "named point delete":
-				cluster.commitWrite(cluster.makeKeyPurge("redaction", 2))
+				source.commitWrite(source.makeKeyPurge("redaction", 2))
 			default:
-				cluster.commitWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(2), Delete: true}}})
-				checked = knownbug.ExpectFailure(t, "rerun-refused-after-import")
+				source.commitWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(2), Delete: true}}})
 			}
-			cluster.loadEditedRow(first.CommitTimestamp)
-			cluster.visitAgingClusters(func(cluster *backupCluster) {
-				response := cluster.serveWrite(cluster.listRunning()[0], cluster.makeBatch("job", 1))
+			source.loadEditedRow(first.CommitTimestamp)
+			source.visitAgingClusters(func(cluster *backupCluster) {
+				var checked assert.TestingT = t
+				if cluster != source && strings.HasPrefix(name, "unnamed") { // A backup keeps no request IDs.
+					checked = knownbug.ExpectFailure(t, "rerun-refused-after-import")
+				}
+				response := cluster.serveWrite(cluster.listRunning()[0], makeBatch(cluster))
 				if response.Error != nil {
 					require.ErrorContains(t, response.Error, "has committed as purge "+first.Id)
 				}
@@ -160,6 +170,19 @@ func TestRerunIsNotComparedWithALoadedRow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRerunWithOtherValuesIsRefusedForAnOldBatchInOneShard(t *testing.T) {
+	cluster := startSource(t)
+	makeBatch := func(cluster *backupCluster, value string) *pb.WriteRequest {
+		batch := cluster.makePurge("job", 1)
+		batch.Mutations = []*pb.Mutation{{Key: makeKey(2), Value: []byte(value)}}
+		return batch
+	}
+	cluster.commitWrite(makeBatch(cluster, "first"))
+	cluster.visitAgingClusters(func(cluster *backupCluster) {
+		require.ErrorContains(t, cluster.serveWrite(cluster.listRunning()[0], makeBatch(cluster, "other")).Error, "a value differs")
+	})
 }
 
 func TestRerunWithOtherValuesIsRefusedAfterLoadsAndARestore(t *testing.T) {

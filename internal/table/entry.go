@@ -43,6 +43,10 @@ func (entry *Entry) GetOrigin() hlc.Timestamp {
 // HasID reports whether the entry has a request ID.
 func (entry *Entry) HasID() bool { return entry.ID != tombstone.RequestID{} }
 
+// NamedBatchID is the ID of the puts of a named batch within one shard. It has no client, so it loses a tie with a
+// cross-shard version, as the zero ID does.
+var NamedBatchID = tombstone.RequestID{Sequence: 1}
+
 // MakeSourceID returns the ID that stores a source timestamp. It has no client and no sequence, so it loses a
 // tie with a cross-shard version, as the zero ID does.
 func MakeSourceID(source hlc.Timestamp) tombstone.RequestID {

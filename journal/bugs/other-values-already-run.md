@@ -12,4 +12,4 @@ State: fixed
 
 **Test:** `TestRerunWithOtherValuesIsRefusedAfterLoadsAndARestore` in `internal/simulation`.
 
-**Cost:** The identical rerun is refused again if an unnamed point delete and an import have given a key another value with the batch's timestamp.
+**Cost:** Below cluster version 5, and after a restore, the identical rerun is refused again if an unnamed point delete and an import have given a key another value with the batch's timestamp.

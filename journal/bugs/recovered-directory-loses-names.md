@@ -1,6 +1,6 @@
 # After a recovery of the directory, a rerun removed newer rows
 
-State: open
+State: partly fixed
 
 **Found by:** a model that read the code. A scripted simulation then showed it.
 
@@ -13,14 +13,22 @@ cutoff, and removed the rows written since the first run.
 looked up among the tombstones of the purge's first shard. If one is found, and no receipt is on its way, the run counts as [given up](recover-named-purge-not-repeated.md):
 it is repeated with its cutoff and gets a receipt, or is refused if it has a seal, puts, point deletes or a precondition.
 
-**What is left:** The rerun is a first run if the tombstones were dropped, which is after `--history` at the earliest, if the lost run had only claimed its name, or if an earlier release ran it.
-In the first two cases nothing about the run remains on any running node, so the cluster is in the state that it would have without it. Keeping each name on its shards for the
-receipt retention would narrow the first case, and needs a second store of names. Refusing every new name after a recovery would stop all named purges.
+**Second fix:** From cluster version 5, a home shard that releases the receipt of a named purge keeps its request ID, its cutoff and a hash of its spans. The lookup falls back on that list,
+so it also finds a purge by key, and one whose tombstones are dropped. An entry counts only above the directory's expiry bound, so an expired name is free, which the failed attempt below got wrong.
 
-**Tests:** `TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory`, and the expected failure `TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped`.
+The list is in memory and in each checkpoint, so it cannot hold every name for the receipt retention. A recovery gives up only the end of the directory's log, so it has the last 256 names.
+The purges after a recovery have 256 entries of their own, and evict no lost name. Entries leave after 30 days, because a name can be found from its hash.
 
-**Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
-One more field between nodes; stored data keeps its format.
+**What is left:** After `recover finish`, the rerun is a first run in these cases, unless the ledger or a tombstone has the purge:
+
+- The lost run had only claimed its name, or its home shard lost it too. No fix is complete there, as shown below.
+- The shard has evicted it: it had 256 later named purges before the last recovery, or 30 days have passed.
+- It ran below cluster version 5, or a restore has lost it.
+
+**Tests:** `lost_names_test.go` in `internal/simulation`, and `named_runs_test.go` in `internal/shard`. `TestRerunKeepsItsCutoffAfterTheClaimOfAnInterruptedRunIsLost` is expected to fail.
+
+**Cost:** After a recovery of the directory, each request of a name without a receipt makes up to two reads of a shard, each of which scans its tombstones. If it finds a run, it needs the leader of every shard.
+A shard's metadata has up to 512 entries of about 55 bytes.
 
 **Failed attempt:** After a recovery, shard leaders copied each named tombstone without a receipt to a directory row, which kept the cutoff beyond `--history`. A model tester showed that
 under any hold that row outlived the rerun's receipt, because partial expiry did not delete it. A later use of the name then had the first run's cutoff, and left rows. The change was dropped.
@@ -36,8 +44,6 @@ The same holds [after a restore](restore-drops-claim.md).
 **Why no fix is complete.** Take two histories. In one, a run claims a name on disks that the recovery then loses. In the other, the name is never used. Every surviving disk, and the repository, is
 the same in both, and so is the next request with that name. That request needs a new cutoff in the second history, and must not get one in the first. A cluster can only
 refuse it in both, and does so until `recover finish`; refusing for ever would end all named purges with a default cutoff. Only the caller knows more, and an explicit cutoff passes that on.
-
-A purge whose shards survive could still be recognized by a second store of names on the shards, kept for the receipt retention. That store is not built.
 
 ## A lost undone mark
 
@@ -60,7 +66,7 @@ unapplied entries, and the plan stores the union. In the successor a listed purg
 ## Second reading
 
 Model-labelled, by reading only. **The argument holds only without a repository, and only if every disk that knew the run is lost.** The two histories have the same repository because
-the ledger learns of a purge afterwards. Two fixes are left to try:
+the ledger learns of a purge afterwards. It listed two fixes:
 
-- Append the name and its cutoff to the ledger before the purge commits. That also covers a restore. Each named purge then waits for an upload, and fails while the repository is down.
-- Keep the names on the purge's shards for the receipt retention, which covers the case of the expected failure.
+- Append the name and its cutoff to the ledger before the purge commits. That also covers a restore. Each named purge then waits for an upload, and fails while the repository is down. Not built, and left to try.
+- Keep the names on the purge's shards. That is the second fix above.

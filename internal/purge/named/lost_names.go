@@ -8,12 +8,13 @@ import (
 	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // An operator's recovery of the directory can give up the claim and the receipt of a purge that its shards keep.
-// The sequence of a named purge's request ID identifies its name, so its tombstones still have its cutoff.
+// The sequence of a named purge's request ID identifies its name, so its tombstones and its home shard's NamedRuns still have its cutoff.
 
 // computeNameSequence returns a value that is above the sequences that clients count.
 func computeNameSequence(name string) uint64 {
@@ -62,30 +63,66 @@ func (named *namedWrite) checkUnknownName() *pb.Error {
 }
 
 func (named *namedWrite) findLostRun(done func()) {
-	coordinator := named.options.Coordinator
-	if len(named.getRecoveries()) == 0 || named.write.IsKeyPurge() {
+	if len(named.getRecoveries()) == 0 {
 		done()
 		return
 	}
+	if named.write.IsKeyPurge() {
+		named.findNamedRun(done)
+		return
+	}
 	spans := shardpb.MergeSpans(named.write.RangeDeletes)
-	coordinator.FindTombstone(spans[0].Start, named.proposed.Id.Sequence, func(run *pb.WriteRequest, failure *pb.Error) {
+	named.options.Coordinator.FindTombstone(spans[0].Start, named.proposed.Id.Sequence, func(run *pb.WriteRequest, failure *pb.Error) {
 		containsRun := func(span *pb.Span) bool { return span.GetKeySpan().ContainsSpan(run.RangeDeletes[0].GetKeySpan()) }
 		switch {
 		case named.respondIfFailed(failure):
-		case run == nil || requestid.IsSame(run.Id, named.proposed.Id):
-			done()
-		case !requestid.IsSame(run.Id, named.lostID): // Its receipt may be on its way.
-			coordinator.WaitForReceipts(func(failure *pb.Error) {
-				if !named.respondIfUnconfirmed(failure) {
-					named.lostID = run.Id
-					named.readName(done)
-				}
-			})
-		case !slices.ContainsFunc(spans, containsRun):
-			named.respondIfFailed(pb.NewInvalidError("the purge name %q already belongs to a write with other spans; choose another name", named.name))
+		case run == nil:
+			named.findNamedRun(done)
 		default:
-			named.adoptGivenUpRun(run.Id, run.Cutoff)
-			done()
+			named.adoptLostRun(run.Id, run.Cutoff, slices.ContainsFunc(spans, containsRun), done)
 		}
 	})
+}
+
+// findNamedRun is findLostRun for a run without a tombstone. The home shard may remember one whose receipt has expired.
+func (named *namedWrite) findNamedRun(done func()) {
+	homeKey := named.makeWrite(named.proposed).GetHomeKey()
+	named.options.Coordinator.FindNamedRun(homeKey, named.proposed.Id.Sequence, func(run *shardpb.NamedRun, failure *pb.Error) {
+		if named.respondIfFailed(failure) {
+			return
+		}
+		if run == nil {
+			done()
+			return
+		}
+		named.options.Names.ReadExpiryBound(func(expiredThrough hlc.Timestamp, failure *pb.Error) {
+			switch {
+			case named.respondIfFailed(convertDirectoryFailure(failure)):
+			case hlc.Timestamp(run.CommitTimestamp) <= expiredThrough:
+				done()
+			default:
+				named.adoptLostRun(run.Id, run.Cutoff, run.SpanHash == shardpb.ComputeSpanHash(named.write.RangeDeletes), done)
+			}
+		})
+	})
+}
+
+// adoptLostRun continues once a shard has shown the committed run id, of which the directory had no receipt.
+func (named *namedWrite) adoptLostRun(id *pb.RequestId, cutoff uint64, hasSameSpans bool, done func()) {
+	switch {
+	case requestid.IsSame(id, named.proposed.Id):
+		done()
+	case !requestid.IsSame(id, named.lostID): // Its receipt may be on its way.
+		named.options.Coordinator.WaitForReceipts(func(failure *pb.Error) {
+			if !named.respondIfUnconfirmed(failure) {
+				named.lostID = id
+				named.readName(done)
+			}
+		})
+	case !hasSameSpans:
+		named.respondIfFailed(pb.NewInvalidError("the purge name %q already belongs to a write with other spans; choose another name", named.name))
+	default:
+		named.adoptGivenUpRun(id, cutoff)
+		done()
+	}
 }

@@ -3,6 +3,7 @@ package named
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge/requestid"
 )
 
 // Backups is what names need to know about restores and the ledger. backup.Service documents the methods.
@@ -10,6 +11,7 @@ type Backups interface {
 	SyncRestore(done func(*pb.Error))
 	CheckNoRestore() *pb.Error
 	MayHaveLostNames() bool
+	GetRestoreTimestamp() hlc.Timestamp
 	IsSuccessionPending() bool
 	MayHaveLostPuts(commit hlc.Timestamp) bool
 }
@@ -39,4 +41,11 @@ func (named *namedWrite) checkRestoredPuts() *pb.Error {
 	}
 	return pb.NewInvalidError("the batch named %q committed at %d, after the time that a restore has restored, so its puts may be lost "+
 		"although its deletes are not; check its keys, and repeat the puts without the name", named.name, named.receipt.CommitTimestamp)
+}
+
+// hasVersionIDs reports whether each stored put of the committed run id has a request ID. A backup keeps none.
+func (named *namedWrite) hasVersionIDs(id *pb.RequestId) bool {
+	receipt := named.receipt
+	return receipt.GetHasVersionIds() && requestid.IsSame(receipt.Id, id) &&
+		hlc.Timestamp(receipt.CommitTimestamp) > named.options.Backups.GetRestoreTimestamp()
 }

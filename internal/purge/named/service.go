@@ -17,7 +17,8 @@ type Names interface {
 	ReadClaim(name string, done func(claim *purgepb.Claim, version uint64, failure *pb.Error))
 	ReplaceClaim(name string, claim *purgepb.Claim, version uint64, done func(version uint64, failure *pb.Error))
 	FindNamedReceipt(name string, done func(*shardpb.Receipt, *pb.Error))
-	FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error))
+	FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(cutoff hlc.Timestamp, hasOmitted bool, failure *pb.Error))
+	ReadExpiryBound(done func(hlc.Timestamp, *pb.Error))
 	IsGivenUp(receipt *shardpb.Receipt, done func(bool, *pb.Error))
 }
 

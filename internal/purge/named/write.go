@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
@@ -39,7 +40,7 @@ type namedWrite struct {
 	attemptCount  int
 	// expiredID is an expired or committed ID whose receipt, if it had one, was published before the last read of the name.
 	expiredID *pb.RequestId
-	// lostID is likewise the ID in a tombstone of the name.
+	// lostID is likewise the ID of a run of the name that a shard remembers.
 	lostID *pb.RequestId
 	nameState
 }
@@ -187,7 +188,8 @@ func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.Requ
 		coordinator.VerifyRetry(shardpb.CopyWrite(named.write, id, 0, result.Cutoff), result, named.respond)
 		return
 	}
-	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, named.options.Names.FindKeyCutoff, func(isFound bool, failure *pb.Error) {
+	committed := &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: result.CommitTimestamp, HasVersionIds: named.hasVersionIDs(id)}
+	coordinator.FindOtherValue(named.write.Mutations, committed, named.options.Names.FindKeyCutoff, func(isFound bool, failure *pb.Error) {
 		if isFound {
 			failure = pb.NewInvalidError(
 				"the purge name %q already belongs to a write with other spans or operations: a value differs. That write has committed "+

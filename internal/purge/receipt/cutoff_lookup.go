@@ -43,9 +43,11 @@ func (service *Service) FindCutoffs(query CutoffQuery, done func(Cutoffs, *pb.Er
 }
 
 // FindKeyCutoff is FindCutoffs for one key, and the purges that committed in (after, through].
-// It ignores those that are undone or given up, because the key may still have the row that they covered.
-func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
+// It ignores those that are undone or given up, because the key may still have the row that they covered,
+// and sets hasOmitted if there is one.
+func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, done func(cutoff hlc.Timestamp, hasOmitted bool, failure *pb.Error)) {
 	var markKeys [][]byte
+	hasOmitted := false
 	cutoffByID, history := map[string]hlc.Timestamp{}, service.options.Directory.GetRecoveries()
 	query := CutoffQuery{Keys: [][]byte{key}, CommittedAfter: after, CommittedThrough: through}
 	visitPart := func(part *shardpb.Receipt) {
@@ -56,11 +58,13 @@ func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, 
 			for _, kind := range markKinds {
 				markKeys = append(markKeys, []byte(kind.prefix+purge.Id))
 			}
+		} else {
+			hasOmitted = true
 		}
 	}
 	findCutoffs(service.serve, query, visitPart, func(_ Cutoffs, failure *pb.Error) {
 		if failure != nil {
-			done(0, failure)
+			done(0, false, failure)
 			return
 		}
 		slices.SortFunc(markKeys, bytes.Compare)
@@ -70,7 +74,7 @@ func (service *Service) FindKeyCutoff(key []byte, after, through hlc.Timestamp, 
 					delete(cutoffByID, strings.TrimPrefix(string(mark.Key), kind.prefix))
 				}
 			}
-			done(slices.Max(append(slices.Collect(maps.Values(cutoffByID)), 0)), failure)
+			done(slices.Max(append(slices.Collect(maps.Values(cutoffByID)), 0)), hasOmitted || len(marks) > 0, failure)
 		})
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/requestid"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -40,7 +41,8 @@ type publisher struct {
 type unpublished struct {
 	receipts []*shardpb.Receipt
 	// storedThrough is the log timestamp of the last receipt that is stored.
-	storedThrough uint64
+	storedThrough  uint64
+	clusterVersion uint32
 }
 
 func (publisher *publisher) observeState(shardID identity.ShardID, state *shard.State) {
@@ -51,7 +53,7 @@ func (publisher *publisher) observeState(shardID identity.ShardID, state *shard.
 	if publisher.shards[shardID] == nil {
 		publisher.shards[shardID] = new(unpublished)
 	}
-	publisher.shards[shardID].receipts = state.Receipts
+	publisher.shards[shardID].receipts, publisher.shards[shardID].clusterVersion = state.Receipts, state.ClusterVersion
 	if !publisher.isRunning {
 		publisher.isRunning = true
 		publisher.service.options.Loop.Post(publisher.runRound)
@@ -89,6 +91,9 @@ func (publisher *publisher) runRound() {
 			source.storedThrough = through
 			// If this fails, the receipts stay in the state, and the next round proposes it again.
 			release := &shardpb.Command_ReleaseReceipts{ReleaseReceipts: &shardpb.ReleaseReceipts{ThroughCommitTimestamp: through}}
+			if plans := publisher.service.options.Directory.GetRecoveries(); len(plans) > 0 && version.NamedRuns.IsEnabled(source.clusterVersion) {
+				release.ReleaseReceipts.RecoveryTimestamp = plans[len(plans)-1].StartTimestamp
+			}
 			publisher.service.options.Store.Propose(shardID, &shardpb.Command{Kind: release}, func(shard.Result) {})
 		})
 	}

@@ -90,7 +90,7 @@ func splitReceipt(receipt *shardpb.Receipt) (parts []*shardpb.Receipt) {
 		parts = append(parts, &shardpb.Receipt{
 			Id: receipt.Id, Spans: spans, Keys: keys, Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name,
 			Principal: receipt.Principal, ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
-			PolicyId: receipt.PolicyId, HasPuts: receipt.HasPuts,
+			PolicyId: receipt.PolicyId, HasPuts: receipt.HasPuts, HasVersionIds: receipt.HasVersionIds,
 		})
 	}
 	for _, spans := range splitBySize(shardpb.MergeSpans(receipt.Spans), (*pb.Span).SizeVT) {

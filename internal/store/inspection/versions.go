@@ -63,10 +63,10 @@ func (inspector *Inspector) ScanVersions(user string, id identity.ShardID, span 
 
 // HasVersion is Machine.HasVersion. done runs on the loop.
 func (inspector *Inspector) HasVersion(id identity.ShardID, key []byte, commit hlc.Timestamp, writeID tombstone.RequestID,
-	done func(bool, *pb.Error)) {
+	requiresID bool, done func(bool, *pb.Error)) {
 	inspectVersions(inspector, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done,
 		func(machine *shard.Machine) (bool, error) {
-			return machine.HasVersion(key, commit, writeID)
+			return machine.HasVersion(key, commit, writeID, requiresID)
 		})
 }
 
