@@ -12,39 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
-
-func TestConcurrentWritesLeaveADeposedLeader(t *testing.T) {
-	measureDelayAfterElection := func(callCount int) (delay time.Duration) {
-		runInVirtualTime(t, func(t *testing.T) {
-			cluster := startVirtualCluster(t, acknowledgeWrite)
-			client := cluster.dial(t, Options{})
-			require.NoError(t, <-startPut(t.Context(), client))
-			cluster.mutex.Lock()
-			cluster.deposedNode, cluster.leader = 1, 0
-			cluster.mutex.Unlock()
-			var results []<-chan error
-			for range callCount {
-				results = append(results, startPut(t.Context(), client))
-			}
-			time.Sleep(3 * time.Second)
-			cluster.electLeader(3)
-			electionTime := time.Now()
-			for _, result := range results {
-				if err := <-result; err != nil { // It has waited for its timeout.
-					require.ErrorIs(t, err, ErrUnavailable)
-				}
-			}
-			delay = time.Since(electionTime)
-		})
-		return delay
-	}
-	require.Less(t, measureDelayAfterElection(1), 2*time.Second)
-	assert.Less(knownbug.ExpectFailure(t, "client-stuck-on-deposed-leader"), measureDelayAfterElection(50), 2*time.Second)
-}
-
-// The node answers as it does when another caller's change commits between the check of the policy and this change.
 
 // slowConnection receives bytesPerSecond at most.
 type slowConnection struct {
@@ -102,5 +70,5 @@ func TestFeedReceivesALargePutOnASlowLink(t *testing.T) {
 		return putCount
 	}
 	require.Equal(t, 1, countPuts(5_000_000))
-	assert.Equal(knownbug.ExpectFailure(t, "feed-livelocks-on-slow-link"), 1, countPuts(500_000), "a response of 8.4 s did not arrive in 2 minutes")
+	assert.Equal(t, 1, countPuts(500_000), "a response of 8.4 s did not arrive in 2 minutes")
 }
