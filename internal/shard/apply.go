@@ -211,6 +211,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 	case *shardpb.Command_RecordExposure:
 		machine.state.applyRecordExposure(kind.RecordExposure, timestamp)
 	case *shardpb.Command_ReleaseReceipts:
+		machine.state.recordNamedRuns(kind.ReleaseReceipts)
 		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
 	case *shardpb.Command_SetClusterVersion:
 		machine.state.raiseClusterVersion(kind.SetClusterVersion.GetVersion())
@@ -253,6 +254,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 		state.readThreshold = threshold
 	}
 	state.advanceDeleteThreshold()
+	state.expireNamedRuns(timestamp)
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
 	state.updateRemovedBounds(timestamp, false)

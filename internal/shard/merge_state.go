@@ -73,6 +73,7 @@ func (state *State) addSourceState(source *State) {
 	state.FirstPointDelete = min(state.FirstPointDelete, source.FirstPointDelete)
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
+	state.addNamedRuns(source.NamedRuns)
 	if source.Restore.GetId() > state.Restore.GetId() || source.Restore.GetTimestamp() > state.Restore.GetTimestamp() {
 		state.Restore = source.Restore
 	}
