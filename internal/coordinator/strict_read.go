@@ -8,28 +8,41 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A strict read asks each leader twice, and begins the second round after the first has ended. If no key changed between
-// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds.
+// a leader's two answers, the rows at the read timestamp are those of the instant between the rounds. Otherwise it starts again.
+// From version.OrderedReads on, every other latest read makes one such attempt, and then suspends the commits of its shards.
 
 // strictReadBackoff separates the attempts of a strict read. After maxPageTime, the retries are left to the caller.
 const strictReadBackoff = 2 * time.Millisecond
 
-// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans.
-func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(readTimestamp uint64)) {
+func (coordinator *Coordinator) hasOrderedReads() bool {
+	return coordinator.options.MayHaveGate(version.OrderedReads)
+}
+
+// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans, or for an ordered one if maySuspend is set.
+func (job *job) findStrictTimestamp(spans spanSet, maySuspend bool, respond Responder, done func(readTimestamp uint64)) {
 	hull, startTime := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, job.getTime()
 	var makeAttempt func()
 	makeAttempt = func() {
 		attempt := *job
 		attempt.collectLeaderReports(spans, hull, respond, func(readTimestamp uint64, reports []leaderReport) {
-			attempt.checkUnchanged(spans, reports, readTimestamp, func(failure *pb.Error) {
+			if len(reports) == 1 {
+				done(readTimestamp)
+				return
+			}
+			getThrough := func(keyspan.Span) uint64 { return readTimestamp }
+			attempt.checkUnchanged(spans, reports, getThrough, func(failure *pb.Error) {
 				attempt.isCancelled = true
 				switch {
 				case failure == nil:
 					done(readTimestamp)
 				case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
 					respond(&pb.Response{Error: failure})
+				case maySuspend:
+					job.findTimestampBySuspension(spans, respond, done)
 				case job.getTime()-startTime < maxPageTime:
 					job.coordinator.scheduleRetry(strictReadBackoff, makeAttempt)
 				default:
@@ -42,16 +55,13 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, done func(
 	makeAttempt()
 }
 
-// checkUnchanged fails with ABORTED if a key of spans has changed since its report. done must cancel the job after a failure.
-func (job *job) checkUnchanged(spans spanSet, reports []leaderReport, readTimestamp uint64, done func(*pb.Error)) {
-	if len(reports) == 1 {
-		done(nil)
-		return
-	}
+// checkUnchanged fails with ABORTED if a key of spans has changed since its report. Each shard first reaches the
+// result of getThrough for its report's span. done must cancel the job after a failure.
+func (job *job) checkUnchanged(spans spanSet, reports []leaderReport, getThrough func(keyspan.Span) uint64, done func(*pb.Error)) {
 	remainingCount := len(reports)
 	for _, report := range reports {
 		visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-			query, region := &coordinatorpb.ChangeQuery{Since: report.timestamp, Through: readTimestamp}, keyspan.Span{Start: key, End: report.span.End}
+			query, region := &coordinatorpb.ChangeQuery{Since: report.timestamp, Through: getThrough(report.span)}, keyspan.Span{Start: key, End: report.span.End}
 			for _, span := range spans.findOverlapping(region) {
 				query.Spans = append(query.Spans, pb.NewSpan(span.Intersect(region)))
 			}

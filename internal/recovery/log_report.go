@@ -16,7 +16,8 @@ import (
 )
 
 // DescribeLog reads the entries of group after state, which is empty for a replica without usable tables. It blocks on I/O.
-func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
+// hasResult, unless it is nil, reports whether state has already answered a write.
+func DescribeLog(group *raftlog.Group, state *shard.State, hasResult func(*pb.WriteRequest) bool) (*Log, error) {
 	const readBytes = 1 << 20
 	key := group.GetKey()
 	log := &Log{
@@ -29,9 +30,7 @@ func DescribeLog(group *raftlog.Group, state *shard.State) (*Log, error) {
 		}
 	}
 	tracker := newPurgeTracker(state)
-	if key.ShardID.IsSystem() {
-		tracker.systemWrites = newSystemWriteTracker(state)
-	}
+	tracker.hasResult = hasResult
 	for index := max(state.AppliedIndex, group.GetBaseIndex()) + 1; index <= log.LastIndex; {
 		entries, err := group.GetEntries(index, log.LastIndex+1, readBytes)
 		if err != nil {
@@ -67,15 +66,16 @@ type purgeTracker struct {
 	prepared, pending, finished map[string]bool
 	uncommitted                 []string
 	undoneIDs                   shard.UndonePurgeIDs
-	// systemWrites is nil for a data shard.
-	systemWrites *systemWriteTracker
+	systemWrites                *systemWriteTracker
+	// hasResult may be nil.
+	hasResult func(*pb.WriteRequest) bool
 }
 
 func newPurgeTracker(state *shard.State) *purgeTracker {
 	tracker := &purgeTracker{
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
-		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil,
+		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -109,13 +109,16 @@ func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
 }
 
 func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
+	commands = slices.Clone(commands)
 	for index, command := range commands {
+		if write := command.GetWrite(); write != nil && tracker.hasResult != nil && tracker.hasResult(write) {
+			commands[index] = new(shardpb.Command) // The retry has no effect, so no decision follows it.
+			continue
+		}
 		tracker.observeCommand(command, hlc.Timestamp(timestamp-uint64(len(commands)-1-index)))
 		tracker.observeMergeStep(command.GetMergeStep(), timestamp)
 	}
-	if tracker.systemWrites != nil {
-		tracker.systemWrites.observeEntry(commands, timestamp, isCommitted)
-	}
+	tracker.systemWrites.observeEntry(commands, timestamp, isCommitted)
 	tracker.highestTimestamp = max(tracker.highestTimestamp, timestamp)
 	if isCommitted {
 		tracker.committedTimestamp, tracker.uncommitted = tracker.highestTimestamp, nil
@@ -173,8 +176,6 @@ func (tracker *purgeTracker) getContents() *recoverypb.Contents {
 		CommittedTimestamp: tracker.getKeptTimestamp(), UncommittedPurges: slices.Clone(tracker.uncommitted),
 		UndonePurgeIds: tracker.undoneIDs,
 	}
-	if tracker.systemWrites != nil {
-		tracker.systemWrites.describeWrites(contents)
-	}
+	tracker.systemWrites.describeWrites(contents)
 	return contents
 }

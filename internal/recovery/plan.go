@@ -77,6 +77,7 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 		reserveIDs(plan, source.plan.Shard)
 		known = append(known, source.plan.Shard)
 	}
+	plan.Roles = selectRoles(reports)
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
 	recordSystemWrites(plan, sources)
@@ -204,6 +205,7 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 		shards = append(shards, &recoverypb.ShardPlan{
 			Shard: child.Shard, UsableEntry: initialEntry, LastEntry: initialEntry,
 			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges, UndoneEvictionBound: parent.UndoneEvictionBound,
+			ResolvedThrough: parent.ResolvedThrough,
 		})
 	}
 	return shards

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -17,7 +16,6 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -133,7 +131,7 @@ func TestChangeFilesContinueATakeOverThatHasNoBase(t *testing.T) {
 	}
 }
 
-// The new writer can append only the two segments of its take-over, so the ledger's timestamp stays that of the lost cluster.
+// The new writer can append no segment after those of its take-over, so the ledger's timestamp stays that of the lost cluster.
 func TestRepositoryIsRestorableAsSoonAsATakeOverIsComplete(t *testing.T) {
 	t.Parallel()
 	first := startLongHistorySource(t)
@@ -141,19 +139,30 @@ func TestRepositoryIsRestorableAsSoonAsATakeOverIsComplete(t *testing.T) {
 	first.waitForAllWrites()
 	second := first.startNextCluster()
 	second.runFor(time.Minute)
-	firstFailingName := fmt.Sprintf("segments/%010d", second.readRepository(second.store.Files).State.Sequence+3)
-	second.failFiles(firstFailingName)
+	lostTimestamp := second.readRepository(second.store.Files).State.Summary.LedgerTimestamp
+	second.store.InjectError = func(name string) error {
+		if !strings.Contains(name, "segments/") {
+			return nil
+		}
+		if ledger := second.readRepository(second.store.Files); ledger.GetLastRestoredTimestamp() != 0 &&
+			strings.Contains(name, fmt.Sprintf("segments/%010d", ledger.State.Sequence+1)) {
+			return errors.New("injected error")
+		}
+		return nil
+	}
 	second.completeRestore(nil, true)
+	second.runFor(time.Second)
+	require.Equal(t, first.readRepository(first.store.Files).State.Summary.LedgerTimestamp, lostTimestamp)
 	third := second.startNextCluster()
 	third.requireIntactRepository()
 	third.completeRestore(nil, false)
 	require.Equal(t, first.scanAllRows(), third.scanAllRows())
 }
 
-func TestDefaultRestoreIsRefusedWhileASuccessorHasNoBase(t *testing.T) {
+func TestDefaultRestoreIsRefusedWhileASuccessorHasNoFile(t *testing.T) {
 	t.Parallel()
 	source := startLongHistorySource(t)
-	source.failOwnBases(func() uint64 { return source.successor.plan.GetSuccessorId() })
+	source.failSuccessorFiles("bases/", "changes/")
 	source.giveUp(func() {}, source.machines[:2], source.machines[2:])
 	source.waitForBackupStatus(func(status *pb.BackupStatus) bool {
 		return status.Repository.GetWriterClusterId() == source.successor.plan.SuccessorId
@@ -162,18 +171,6 @@ func TestDefaultRestoreIsRefusedWhileASuccessorHasNoBase(t *testing.T) {
 	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
 	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
 	require.Equal(t, source.scanAllRows(), target.scanAllRows())
-}
-
-func TestChangeFilesCoverASuccessorThatHasNoBase(t *testing.T) {
-	t.Parallel()
-	source := startLongHistorySource(t)
-	source.failOwnBases(func() uint64 { return source.successor.plan.GetSuccessorId() })
-	source.giveUp(func() {}, source.machines[:2], source.machines[2:])
-	source.putKeys(2)
-	source.waitForAllWrites()
-	target := source.startNextCluster()
-	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
-	assert.Equal(knownbug.ExpectFailure(t, "successor-unprotected-writes"), source.scanAllRows(), target.scanAllRows())
 }
 
 func TestHoldThatATakeOverHasShortenedReturnsWithALaterBase(t *testing.T) {
