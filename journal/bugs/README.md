@@ -59,7 +59,7 @@
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
 | [A forked Python process cannot use a client](python-fork-unusable.md) | partly fixed |
-| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | open |
+| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](recovery-conflict-unresolved.md) | fixed |
 | [The exhaustive check of rejoin omits some paths](rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](restored-machine-memory.md) | outside the fault model |
@@ -461,7 +461,7 @@
 | [An undo for one tenant made later restores return another tenant's purged rows](partial-undo-restores-other-tenant.md) | fixed |
 | [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | open |
 | [One tenant's retention policies make a shard refuse every other user's seals and policies](policies-block-other-tenants.md) | fixed |
-| [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | open |
+| [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | fixed |
 | [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | open |
 | [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
 | [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | fixed |
@@ -492,7 +492,7 @@
 | [A restore made a purged key a shard's bound](restore-splits-at-purged-key.md) | fixed |
 | [A restore's time grows with the square of the changes](restore-time-quadratic.md) | open |
 | [A restore made a cluster without backups unless asked otherwise](restore-without-take-over-confirms-purges.md) | fixed |
-| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | open |
+| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | fixed |
 | [A shorter `--keep` deletes every base at once](shorter-keep-removes-all-backups.md) | fixed |
 | [The size check of a purge uses no relay](size-check-not-relayed.md) | fixed |
 | [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
@@ -562,7 +562,7 @@
 | [A batch with other values got `Already run` after a restore or an import](other-values-already-run.md) | fixed |
 | [After all machines were off, rows and backup files expire late](outage-delays-retention.md) | unfixable |
 | [A bound stays after a retention policy has removed its rows](policy-purge-keeps-bound.md) | fixed |
-| [The first run of a purge by key commits after the refusal of its rerun](refused-rerun-leaves-first-run.md) | partly fixed |
+| [The first run of a purge by key commits after the refusal of its rerun](refused-rerun-leaves-first-run.md) | fixed |
 | [Removed seals use up their user's reserve](seal-reserve-never-refunded.md) | fixed |
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
