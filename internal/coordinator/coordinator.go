@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -52,6 +53,8 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// CheckPeer fails for a node whose shard requests must be refused.
 	CheckPeer func(identity.NodeID) *pb.Error
+	// MayHaveGate is false only if the cluster is known to lack the gate.
+	MayHaveGate func(version.Gate) bool
 }
 
 // Stats counts a coordinator's work.
@@ -60,6 +63,8 @@ type Stats struct {
 	ActiveRequestCount, ActiveCrossShardCount int
 	RequestCount, RefusedCount, RetryCount    uint64
 	CutoffCount, MultiShardReadCount          uint64
+	// SuspendingReadCount is the number of latest reads that had to suspend the commits of their shards.
+	SuspendingReadCount uint64
 	// CommitCount and AbortCount are the decisions that this node logged or resumed.
 	CommitCount, AbortCount uint64
 	// DecisionQueryCount is the number of times that an old prepared part asked its home shard.
@@ -160,12 +165,8 @@ func (coordinator *Coordinator) serve(request *pb.Request, isSystem bool, respon
 	switch {
 	case request.Write != nil:
 		job.forwardWrite(request.Write, finish)
-	case request.Get != nil:
-		job.serveGet(request.Get, finish)
-	case request.Scan != nil:
-		job.serveScan(request.Scan, finish)
-	case request.MultiGet != nil:
-		job.serveMultiGet(request.MultiGet, finish)
+	case request.Get != nil, request.Scan != nil, request.MultiGet != nil:
+		job.serveRead(request, maxExpiredReadCount, finish)
 	case request.GetUsage != nil:
 		job.serveUsage(request.GetUsage, finish)
 	default:

@@ -67,6 +67,8 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.reachTimestamp()
 	case request.CheckUnchanged != nil:
 		handler.checkUnchanged(route.Shard)
+	case request.SuspensionStep != nil:
+		handler.runSuspensionStep()
 	case request.GetVoterReport:
 		store.Voters.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})
@@ -140,6 +142,11 @@ func (handler *shardHandler) serveRequest() {
 			handler.finish(&coordinatorpb.ShardResponse{Error: response.Error})
 		} else {
 			handler.finish(&coordinatorpb.ShardResponse{Response: response})
+		}
+	}
+	if handler.request.MaxStallNanoseconds != 0 {
+		if respond = handler.limitStall(respond); respond == nil {
+			return
 		}
 	}
 	if request.Write == nil { // The store answers a read on any goroutine.

@@ -7,7 +7,7 @@
 | [One unflushed live row keeps a purge from freeing a nearly full disk](buffered-row-blocks-reclamation.md) | fixed |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](corrupt-parent-blocks-recover.md) | fixed |
 | [Cutoffs wait behind the large multi-gets of their connection](cutoff-behind-large-reads.md) | fixed |
-| [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | open |
+| [Erasure misses its deadline after an outage of all nodes that ends before it](erasure-late-after-outage.md) | partly fixed |
 | [A hold that is created on a full disk keeps purges of other rows from freeing it](hold-blocks-full-disk.md) | fixed |
 | [A backup loaded with `--overwrite` before an import's undo keeps purged rows](backup-overwrite-before-undo.md) | fixed |
 | [A backup brought back the rows that an import had undone](backup-restores-undone-rows.md) | fixed |
@@ -54,12 +54,12 @@
 | [The largest cross-shard batch of small keys takes a node beyond its memory](known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](known-partial-partition.md) | fixed |
-| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | open |
+| [A latest scan has the later of two puts and lacks the earlier](known-scan-order.md) | fixed |
 | [Range tombstones take a node far beyond its memory](known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](old-backup-undetected.md) | outside the fault model |
 | [The old limits of purges applied after a crash](old-limits-after-crash.md) | fixed |
 | [A forked Python process cannot use a client](python-fork-unusable.md) | partly fixed |
-| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | open |
+| [After a recovery of the directory, a rerun removed newer rows](recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](recovery-conflict-unresolved.md) | fixed |
 | [The exhaustive check of rejoin omits some paths](rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](restored-machine-memory.md) | outside the fault model |
@@ -77,7 +77,7 @@
 | [One dead node and two reboots stop a shard, although four nodes run](known-two-reboots.md) | unfixable |
 | [With an old client, a named purge with an unknown outcome loses its cutoff](old-client-loses-cutoff.md) | fixed |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](old-name-keeps-value-hash.md) | fixed |
-| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | open |
+| [Nodes that `recover` excludes keep serving while they are partitioned](recovery-partitioned-history.md) | partly fixed |
 | [A request ID that is reused for another home shard applies again](reused-request-id.md) | outside the fault model |
 | [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](seal-removal-unseals-tenant.md) | fixed |
 | [A receipt stays erased while a restored disk that never reported holds the rows](unreported-restored-disk.md) | unfixable |
@@ -383,13 +383,13 @@
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](returned-cutoff-refused.md) | refuted |
 | [During a remount, receipts say that no backup has their rows](absent-mount-clears-receipts.md) | fixed |
 | [A stopped node delays the receipts of keys that it never held](absent-node-delays-other-receipts.md) | open |
-| [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | open |
-| [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | open |
+| [`tidemark.aio` sends queued calls to a successor](aio-queued-call-reaches-successor.md) | fixed |
+| [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | fixed |
 | [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
-| [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | open |
+| [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | fixed |
 | [All versions of one key go into one change file](change-file-unbounded.md) | open |
 | [A voter that missed the end of a merge gets a later child as unproven](child-after-missed-merge-unproven.md) | open |
-| [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | open |
+| [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | fixed |
 | [A copy of a cluster wrote to the original's repository](cloned-cluster-writes-repository.md) | fixed |
 | [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
 | [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
@@ -432,7 +432,7 @@
 | [The rerun of an interrupted purge by key removed a newer row](known-key-purge-rerun.md) | fixed |
 | [A recovery keeps an exemption in only some of its shards, and the enclosing policy removes exempt rows](known-recovery-splits-retention-change.md) | fixed |
 | [A scheduled base that outlasts `--history` never finishes](known-scheduled-base-never-finishes.md) | fixed |
-| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | open |
+| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | partly fixed |
 | [The ledger recorded a policy without its earlier exemption](ledger-has-policy-without-exemption.md) | fixed |
 | [The ledger keeps a seal or policy that was removed](ledger-keeps-removed-seal.md) | fixed |
 | [The backups' ledger stops while the directory is unavailable](ledger-needs-directory.md) | open |
@@ -461,19 +461,19 @@
 | [An undo for one tenant made later restores return another tenant's purged rows](partial-undo-restores-other-tenant.md) | fixed |
 | [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | open |
 | [One tenant's retention policies make a shard refuse every other user's seals and policies](policies-block-other-tenants.md) | fixed |
-| [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | open |
+| [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | fixed |
 | [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | open |
 | [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
-| [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | open |
+| [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | fixed |
 | [A Python feed never leaves a node that refuses it while another thread calls that node](python-busy-client-pins-feed.md) | fixed |
 | [A tenant at its rate limit fires the alert for overload](rate-limit-overload-alert.md) | fixed |
 | [A tenant stops the cluster's backup by taking the name of its hold](reader-takes-backup-hold-name.md) | fixed |
 | [A receipt expired while a stopped node held its rows again](receipt-expires-during-restored-disk.md) | fixed |
 | [`recover` excludes a running node that has a new address](recover-excludes-moved-node.md) | open |
-| [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | open |
+| [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | fixed |
 | [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
 | [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | open |
-| [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | open |
+| [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | fixed |
 | [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |
 | [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | open |
 | [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
@@ -492,7 +492,7 @@
 | [A restore made a purged key a shard's bound](restore-splits-at-purged-key.md) | fixed |
 | [A restore's time grows with the square of the changes](restore-time-quadratic.md) | open |
 | [A restore made a cluster without backups unless asked otherwise](restore-without-take-over-confirms-purges.md) | fixed |
-| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | open |
+| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | fixed |
 | [A shorter `--keep` deletes every base at once](shorter-keep-removes-all-backups.md) | fixed |
 | [The size check of a purge uses no relay](size-check-not-relayed.md) | fixed |
 | [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
@@ -514,8 +514,8 @@
 | [A take-over shortened a legal hold for all later restores](take-over-shortens-legal-hold.md) | fixed |
 | [After a take-over, a restore returned the history that had been rolled back](take-over-unprotected-writes.md) | fixed |
 | [The tutorial's retention policy removes the members of other channels](tutorial-retention-removes-members.md) | fixed |
-| [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | open |
-| [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | open |
+| [Feeds take every stream of a TypeScript client's connection](typescript-feeds-exhaust-streams.md) | fixed |
+| [Unbounded unary calls block a TypeScript process's event loop](typescript-retries-block-event-loop.md) | fixed |
 | [TypeScript seals a span under a random name if the name is undefined](typescript-undefined-seal-name.md) | fixed |
 | [One S3 request without a response stops a node's change files for a minute](unanswered-upload-loses-writes.md) | fixed |
 | [One object that cannot be deleted stops the expiry of the others](undeletable-object-stops-expiry.md) | fixed |
@@ -530,12 +530,12 @@
 | [`backup verify` continues in the catalog of an earlier command](verify-continues-in-old-catalog.md) | fixed |
 | [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
 | [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
-| [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | open |
-| [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | open |
+| [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | fixed |
+| [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | partly fixed |
 | [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
 | [A brief forward step of most clocks deletes every earlier backup](clock-step-deletes-backups.md) | fixed |
 | [After a brief forward step of most clocks, the default restore omits later writes](clock-step-freezes-restore-point.md) | fixed |
-| [While timestamps are ahead of the clocks, an unavailable shard does not count as stale](clock-step-hides-stale-span.md) | open |
+| [While timestamps are ahead of the clocks, an unavailable shard does not count as stale](clock-step-hides-stale-span.md) | fixed |
 | [After a forward step of most clocks and a restart, retention removes young rows](clock-step-removes-young-rows.md) | fixed |
 | [Cut links keep the source of a merge, and its rows past the erasure deadline](cut-link-keeps-merged-source.md) | fixed |
 | [A destroyed node keeps a purged bound from being merged away](destroyed-node-blocks-erasure.md) | fixed |
@@ -562,23 +562,23 @@
 | [A batch with other values got `Already run` after a restore or an import](other-values-already-run.md) | fixed |
 | [After all machines were off, rows and backup files expire late](outage-delays-retention.md) | unfixable |
 | [A bound stays after a retention policy has removed its rows](policy-purge-keeps-bound.md) | fixed |
-| [The first run of a purge by key commits after the refusal of its rerun](refused-rerun-leaves-first-run.md) | partly fixed |
+| [The first run of a purge by key commits after the refusal of its rerun](refused-rerun-leaves-first-run.md) | fixed |
 | [Removed seals use up their user's reserve](seal-reserve-never-refunded.md) | fixed |
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
-| [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | open |
+| [After `recover`, a span's writes cannot be restored until it has a new base](successor-unprotected-writes.md) | fixed |
 | [The undo of one purge returned rows that only another had removed](undo-returns-surviving-rows.md) | fixed |
 | [Unresolved writes with over 256 keys stop the backups of all keys between them](unresolved-batch-stalls-neighbors.md) | fixed |
 | [After a power loss, one cut link keeps a shard without a leader](cut-link-blocks-election-after-power-loss.md) | open |
 | [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | open |
 | [A former leader of the directory clears the error in the status of backups](deposed-leader-clears-backup-error.md) | fixed |
 | [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
-| [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | open |
+| [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | fixed |
 | [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | open |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | open |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
-| [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | open |
+| [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | fixed |
 | [An S3 server that needs over 10 s for a segment stops all backups](slow-store-stops-ledger.md) | fixed |
 | [A large batch of timestamp keys stops its shard while batches of adds run beside it](stamped-batch-stalls-shard.md) | fixed |
 | [A batch with a timestamp key fails as sealed although its key is not, if it crosses shards](stamped-put-refused-as-sealed.md) | fixed |
@@ -592,5 +592,16 @@
 | [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | open |
 | [Rows outlived their policy without an alert after a step of the clocks or an outage](late-retention-raises-no-alert.md) | fixed |
 | [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
-| [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | open |
-| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | partly fixed |
+| [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | partly fixed |
+| [A node that starts late after an outage makes a step of the clocks remove young rows](late-survivor-removes-young-rows.md) | fixed |
+| [An import kept the buffers of every file](import-memory-grows-with-files.md) | fixed |
+| [With a paused leader, an import took the shard's last write as the present](import-now-takes-old-time.md) | fixed |
+| [An import let a policy that it named remove the imported rows](import-policy-without-receipts-keeps-running.md) | fixed |
+| [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
+| [A policy removes rows early if they were written during a step backwards that the directory never learned of](unreported-clock-step-removes-young-rows.md) | open |
+| [After a step forwards, a shorter `--keep` was refused although every base was recent](wall-time-ages-backup-bases.md) | fixed |
+| [`recover finish` did not compare the shards' policies if the cluster version was lost](finish-skips-policies-after-lost-version.md) | fixed |
+| [A restore could give a held tombstone the ID of another purge](held-tombstone-gets-other-id.md) | fixed |
+| [A latest read fails with BELOW_GC_THRESHOLD after a long stall](latest-read-below-gc-threshold.md) | fixed |
+| [A node without the restore's record did not pause the retention policies](retention-precedes-restore-record.md) | fixed |
+| [A take-over did not count a cluster that was still restoring as a running writer](take-over-ignores-restoring-writer.md) | fixed |

@@ -19,6 +19,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/guard"
+	"github.com/wilvane/tidemark/internal/store/diskspace"
 )
 
 // ErrRestart ends a Server whose recovery state has changed. Run then starts another in the same process.
@@ -108,6 +109,16 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	return report, nil
 }
 
+// FreezeReplacedNode stops the replicas of a node that successorID has excluded, also across restarts. It blocks on I/O.
+func (server *Server) FreezeReplacedNode(successorID uint64) {
+	clusterID := uint64(server.GetRecoveryState().GetClusterID())
+	server.Logger.Error("the backup repository shows that a recovery has replaced this node's cluster, so the node freezes; "+
+		"empty its data directory, and join the successor", "cluster_id", clusterID, "successor_id", successorID)
+	if _, err := server.recovery.handleRequest(&recovery.Request{ClusterId: clusterID, Freeze: true}); err != nil {
+		server.Logger.Error("the node cannot freeze", "error", err)
+	}
+}
+
 // handleRequest returns no report if the node keeps running.
 func (service *recoveryService) handleRequest(request *recovery.Request) (*recovery.Report, error) {
 	service.mutex.Lock()
@@ -123,7 +134,8 @@ func (service *recoveryService) handleRequest(request *recovery.Request) (*recov
 	// A write that fails may still have replaced the file, so the node reads it again.
 	defer server.options.Fail(ErrRestart)
 	service.isReady = false
-	if err := next.Write(osfs.New(), server.options.DataDirectory); err != nil {
+	dataDirectory := server.options.DataDirectory
+	if err := next.Write(diskspace.WrapDataDirectory(osfs.New(), dataDirectory), dataDirectory); err != nil {
 		return nil, fmt.Errorf("node %d cannot store its recovery state: %w", next.Owner.NodeID, err)
 	}
 	service.state = next

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,53 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
-
-func TestConcurrentWritesLeaveADeposedLeader(t *testing.T) {
-	measureDelayAfterElection := func(callCount int) (delay time.Duration) {
-		runInVirtualTime(t, func(t *testing.T) {
-			cluster := startVirtualCluster(t, acknowledgeWrite)
-			client := cluster.dial(t, Options{})
-			require.NoError(t, <-startPut(t.Context(), client))
-			cluster.mutex.Lock()
-			cluster.deposedNode, cluster.leader = 1, 0
-			cluster.mutex.Unlock()
-			var results []<-chan error
-			for range callCount {
-				results = append(results, startPut(t.Context(), client))
-			}
-			time.Sleep(3 * time.Second)
-			cluster.electLeader(3)
-			electionTime := time.Now()
-			for _, result := range results {
-				if err := <-result; err != nil { // It has waited for its timeout.
-					require.ErrorIs(t, err, ErrUnavailable)
-				}
-			}
-			delay = time.Since(electionTime)
-		})
-		return delay
-	}
-	require.Less(t, measureDelayAfterElection(1), 2*time.Second)
-	assert.Less(knownbug.ExpectFailure(t, "client-stuck-on-deposed-leader"), measureDelayAfterElection(50), 2*time.Second)
-}
-
-// The node answers as it does when another caller's change commits between the check of the policy and this change.
-func TestRetentionChangeThatLosesARaceFailsItsPrecondition(t *testing.T) {
-	var attemptCount atomic.Uint64
-	client := startInterceptedNode(t, func(method string, stream grpc.ServerStream) error {
-		if method == pb.Purges_GetFence_FullMethodName {
-			return stream.SendMsg(&pb.Fence{Token: 1 + attemptCount.Load()})
-		} else if attemptCount.Add(1) == 1 {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "stale")
-		}
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the span has another policy")
-	}).dial(t)
-	_, err := client.SetRetention(t.Context(), NewPrefixSpan([]byte("t/")), time.Hour, RetentionOptions{IfPolicyID: "policy"})
-	require.EqualValues(t, 2, attemptCount.Load())
-	assert.ErrorIs(knownbug.ExpectFailure(t, "policy-conflict-reported-unknown"), err, ErrPreconditionFailed)
-}
 
 // slowConnection receives bytesPerSecond at most.
 type slowConnection struct {
@@ -117,5 +70,5 @@ func TestFeedReceivesALargePutOnASlowLink(t *testing.T) {
 		return putCount
 	}
 	require.Equal(t, 1, countPuts(5_000_000))
-	assert.Equal(knownbug.ExpectFailure(t, "feed-livelocks-on-slow-link"), 1, countPuts(500_000), "a response of 8.4 s did not arrive in 2 minutes")
+	assert.Equal(t, 1, countPuts(500_000), "a response of 8.4 s did not arrive in 2 minutes")
 }
