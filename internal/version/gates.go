@@ -120,8 +120,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
-	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
-	"tidemark.recovery.v1.Plan.roles":            RecoveredRoles,
+	"tidemark.recovery.v1.Plan.backup_reference":      BackupTakeOvers,
+	"tidemark.recovery.v1.ShardPlan.resolved_through": SuccessorChanges,
+	"tidemark.recovery.v1.Plan.roles":                 RecoveredRoles,
 
 	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
 	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,

@@ -251,9 +251,11 @@ type Report struct {
 	// The attachment without its state, or empty before cluster version 4.
 	BackupReference []byte `protobuf:"bytes,34,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
 	// The node's copy of the directory's setting with the roles. Unset before cluster version 5.
-	Roles         *SettingCopy `protobuf:"bytes,35,opt,name=roles,proto3" json:"roles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Roles *SettingCopy `protobuf:"bytes,35,opt,name=roles,proto3" json:"roles,omitempty"`
+	// That of the node's copy of the directory. Zero from a release before 0.11.0.
+	ClusterVersion uint32 `protobuf:"varint,36,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -417,6 +419,13 @@ func (x *Report) GetRoles() *SettingCopy {
 		return x.Roles
 	}
 	return nil
+}
+
+func (x *Report) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // SettingCopy is a committed value of one of the directory's settings.
@@ -1199,7 +1208,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\rfirst_node_id\x18\x02 \x01(\rR\vfirstNodeId\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaf\x06\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
@@ -1223,7 +1232,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x10backup_timestamp\x18  \x01(\x06R\x0fbackupTimestamp\x12!\n" +
 	"\fbackup_error\x18! \x01(\tR\vbackupError\x12)\n" +
 	"\x10backup_reference\x18\" \x01(\fR\x0fbackupReference\x127\n" +
-	"\x05roles\x18# \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\"?\n" +
+	"\x05roles\x18# \x01(\v2!.tidemark.recovery.v1.SettingCopyR\x05roles\x12'\n" +
+	"\x0fcluster_version\x18$ \x01(\rR\x0eclusterVersion\"?\n" +
 	"\vSettingCopy\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\"\x87\x03\n" +
