@@ -1964,8 +1964,11 @@ type GetTimestampRequest struct {
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The call fails with CUTOFF_TIMEOUT this long after its arrival. Zero means 250 ms; the limit is one minute.
 	CutoffTimeoutNanoseconds uint64 `protobuf:"varint,2,opt,name=cutoff_timeout_nanoseconds,json=cutoffTimeoutNanoseconds,proto3" json:"cutoff_timeout_nanoseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Limits spans to the keys that the caller may both read and write, as a load requires. The call fails with
+	// PERMISSION_DENIED if there are none. Releases before 0.11.0 ignore it, and need the permission on all of spans.
+	ClipsToLoadableKeys bool `protobuf:"varint,3,opt,name=clips_to_loadable_keys,json=clipsToLoadableKeys,proto3" json:"clips_to_loadable_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetTimestampRequest) Reset() {
@@ -2010,6 +2013,13 @@ func (x *GetTimestampRequest) GetCutoffTimeoutNanoseconds() uint64 {
 		return x.CutoffTimeoutNanoseconds
 	}
 	return 0
+}
+
+func (x *GetTimestampRequest) GetClipsToLoadableKeys() bool {
+	if x != nil {
+		return x.ClipsToLoadableKeys
+	}
+	return false
 }
 
 type GetTimestampResponse struct {
@@ -3291,10 +3301,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\fencoded_rows\x18\x01 \x01(\fR\vencodedRows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
 	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\rR\browCount\"|\n" +
+	"\trow_count\x18\x04 \x01(\rR\browCount\"\xb1\x01\n" +
 	"\x13GetTimestampRequest\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
-	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\"4\n" +
+	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\x123\n" +
+	"\x16clips_to_loadable_keys\x18\x03 \x01(\bR\x13clipsToLoadableKeys\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xd3\x03\n" +
 	"\aRequest\x12\x10\n" +

@@ -1656,6 +1656,16 @@ func (m *GetTimestampRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClipsToLoadableKeys {
+		i--
+		if m.ClipsToLoadableKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CutoffTimeoutNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutoffTimeoutNanoseconds))
 		i--
@@ -3365,6 +3375,9 @@ func (m *GetTimestampRequest) SizeVT() (n int) {
 	}
 	if m.CutoffTimeoutNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutoffTimeoutNanoseconds))
+	}
+	if m.ClipsToLoadableKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7430,6 +7443,26 @@ func (m *GetTimestampRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClipsToLoadableKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClipsToLoadableKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13763,6 +13796,26 @@ func (m *GetTimestampRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClipsToLoadableKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClipsToLoadableKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,8 @@ const (
 	OrderedReads Gate = 5
 	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
 	StalledReads Gate = 5
+	// PolicyAuthors makes a shard store who set each retention policy.
+	PolicyAuthors Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.

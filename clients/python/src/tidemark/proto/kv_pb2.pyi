@@ -359,12 +359,14 @@ class ScanPage(_message.Message):
     def __init__(self, encoded_rows: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ...) -> None: ...
 
 class GetTimestampRequest(_message.Message):
-    __slots__ = ("spans", "cutoff_timeout_nanoseconds")
+    __slots__ = ("spans", "cutoff_timeout_nanoseconds", "clips_to_loadable_keys")
     SPANS_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_TIMEOUT_NANOSECONDS_FIELD_NUMBER: _ClassVar[int]
+    CLIPS_TO_LOADABLE_KEYS_FIELD_NUMBER: _ClassVar[int]
     spans: _containers.RepeatedCompositeFieldContainer[Span]
     cutoff_timeout_nanoseconds: int
-    def __init__(self, spans: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ...) -> None: ...
+    clips_to_loadable_keys: bool
+    def __init__(self, spans: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., clips_to_loadable_keys: bool = ...) -> None: ...
 
 class GetTimestampResponse(_message.Message):
     __slots__ = ("timestamp",)

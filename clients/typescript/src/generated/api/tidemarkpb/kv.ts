@@ -387,6 +387,7 @@ export interface ScanPage {
 export interface GetTimestampRequest {
   spans: Span[];
   cutoffTimeoutNanoseconds: bigint;
+  clipsToLoadableKeys: boolean;
 }
 
 export interface GetTimestampResponse {
@@ -2978,7 +2979,7 @@ export const ScanPage: MessageFns<ScanPage> = {
 };
 
 function createBaseGetTimestampRequest(): GetTimestampRequest {
-  return { spans: [], cutoffTimeoutNanoseconds: 0n };
+  return { spans: [], cutoffTimeoutNanoseconds: 0n, clipsToLoadableKeys: false };
 }
 
 export const GetTimestampRequest: MessageFns<GetTimestampRequest> = {
@@ -2993,6 +2994,9 @@ export const GetTimestampRequest: MessageFns<GetTimestampRequest> = {
         );
       }
       writer.uint32(16).uint64(message.cutoffTimeoutNanoseconds);
+    }
+    if (message.clipsToLoadableKeys !== false) {
+      writer.uint32(24).bool(message.clipsToLoadableKeys);
     }
     return writer;
   },
@@ -3026,6 +3030,14 @@ export const GetTimestampRequest: MessageFns<GetTimestampRequest> = {
             message.cutoffTimeoutNanoseconds = reader.uint64() as bigint;
             continue;
           }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.clipsToLoadableKeys = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -3048,6 +3060,7 @@ export const GetTimestampRequest: MessageFns<GetTimestampRequest> = {
       (object.cutoffTimeoutNanoseconds !== undefined && object.cutoffTimeoutNanoseconds !== null)
         ? BigInt(object.cutoffTimeoutNanoseconds)
         : 0n;
+    message.clipsToLoadableKeys = object.clipsToLoadableKeys ?? false;
     return message;
   },
 };
