@@ -22,6 +22,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 type (
@@ -81,6 +82,11 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
 	recordSystemWrites(plan, sources)
+	if !slices.ContainsFunc(reports, func(report *Report) bool { return version.SuccessorChanges.IsEnabled(report.ClusterVersion) }) {
+		for _, source := range sources {
+			source.plan.ResolvedThrough = 0
+		}
+	}
 	for _, plansSystem := range []bool{true, false} {
 		if err := planKeySpace(plan, plansSystem, sources, known); err != nil {
 			return nil, err
