@@ -26,6 +26,7 @@ These were reasoned, not measured.
 4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the [system history](#the-second-history), every node truncates its log and erases its
    replica of the directory through that target, and rewrites its manifest and cache file. When all have, the replicas lift their limit.
 
+The shard drops the `RemovedBound` once it is two erasure deadlines old and the cluster's watermark has passed it.
 The progress of steps 3 and 4 is in memory, so a restart repeats the last rewrite.
 
 ## Which bounds go
@@ -40,9 +41,11 @@ kept some key after `erased`, and each lasting refusal of the merge kept a purge
   An exact comparison with the mark, as before, would never succeed under constant deletes.
 - Otherwise it splits at the shortest prefix of that row above the bound, and at the nearest bounds of holds and jobs. Only the empty part merges.
   After one such split it merges newer rows too, because descending keys would refill each empty part.
+- It splits at the first deleted row in the history instead if those are [many](bugs/bound-merge-copies-purged-rows.md) or [held](bugs/later-hold-blocks-bound-erasure.md), or after a cancelled merge.
+- A split at the bound of a hold or job [is marked](bugs/job-end-bound-keeps-prefix.md) for the time after that rule.
 - A seal, policy, hold or job with the prefix only suspends the mark, so the bound goes after a legal hold's release.
 - An automatic split takes a prefix of a visible row, and marks its child for the deletions since that read.
-- Version 4 marks every automatic bound of a shard that has had a deletion. System shards keep the earlier marks.
+- Version 4 marks every automatic bound of a shard that has had a deletion. Version 5 does the same for system shards, whose bounds delay no purge.
 
 ## Costs
 

@@ -62,4 +62,4 @@ Nothing larger was run.
 - The rows that record times of erasure are in one shard, and every `purge status` still asks the directory's leader for the watermarks.
 - Under a legal hold, the directory's leader removes expired receipts one by one.
 - An expiry needs every system shard. A node's publication waits while one shard of its round is down.
-- A system shard's bound can keep 32 bytes of a purged span's prefix, or a name, after the receipt has expired.
+- A system shard's bound keeps 32 bytes of a purged span's prefix, or a name, until [a merge](bugs/system-bound-outlives-receipt.md) after the receipt's expiry.

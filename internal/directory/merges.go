@@ -27,7 +27,10 @@ func (directory *Directory) newMergeService() *merge.Service {
 		Liveness: options.Liveness, Store: options.Store, Random: options.Random, Logger: options.Logger,
 		Routes: options.Routes, SystemRoutes: options.SystemRoutes,
 		RecoveryTimestamp: hlc.Timestamp(options.Recoveries.GetLastPlan().GetStartTimestamp()),
-		GetMergeSequence:  directory.getMergeSequence, SplitAtKey: directory.SplitShard, GetWatermarks: directory.GetWatermarks,
+		GetMergeSequence:  directory.getMergeSequence, GetWatermarks: directory.GetWatermarks,
+		SplitAtKey: func(routes *routing.Cache, key []byte, done func(*pb.Error)) {
+			directory.splitAtKey(routes, key, nil, done)
+		},
 		IsDestroyed: func(node identity.NodeID) bool {
 			return directory.GetNode(node).GetState() == pb.NodeState_NODE_STATE_DESTROYED
 		},

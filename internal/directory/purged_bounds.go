@@ -30,7 +30,7 @@ type boundEraser struct {
 	// requestedTimestamp and erasedThrough are the fields of Report.
 	requestedTimestamp, erasedThrough uint64
 	progress                          map[boundKey]*boundProgress
-	// A cleanup removes superseded data from the manifest, the tables and the cache file.
+	// A cleanup removes superseded data from the manifest, the tables, the record of lost data and the cache file.
 	startedCleanupCount, finishedCleanupCount int
 	isCleaning                                bool
 }
@@ -68,6 +68,7 @@ func (eraser *boundEraser) refreshLimits() watermark.Map {
 	if !version.RemovedBounds.IsEnabled(eraser.GetClusterVersion()) {
 		return watermark.MakeUnlimited()
 	}
+	eraser.options.Store.Erasure.SetClusterWatermarks(eraser.catalog.GetCluster().GetWatermarkMap())
 	if eraser.isOutdated || len(eraser.progress)+len(eraser.catalog.GetCluster().GetBoundErasureTargets()) > 0 {
 		eraser.updateLimits()
 	}
@@ -125,7 +126,7 @@ func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
 // eraseFromReplica waits for a checkpoint without the key in its descriptor, in State.Merge, and in a clipped tombstone.
 func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.RemovedBound) {
 	id, state, timestamp := local.GetShardID(), local.GetState(), hlc.Timestamp(bound.Timestamp)
-	if pass.cluster.GetLowestIn(state.Descriptor.GetKeySpan()) >= timestamp {
+	if state.GetBoundWatermark(pass.cluster) >= timestamp {
 		return
 	}
 	progress := pass.keepReplicaProgress(boundKey{id, bound.Timestamp}, state.Descriptor.GetKeySpan())
@@ -134,8 +135,12 @@ func (pass *boundPass) eraseFromReplica(local *replica.Replica, bound *shardpb.R
 		progress.cleanupNumber = pass.startedCleanupCount + 1
 	}
 	pass.requestCleanup(progress)
-	if isMergeOpen || !pass.requestClusterErasure(state, bound, progress) || !pass.isErased(progress) {
+	isErasedByAllNodes := !isMergeOpen && pass.requestClusterErasure(state, bound, progress)
+	switch {
+	case !id.IsSystem() && (!isErasedByAllNodes || !pass.isErased(progress)):
 		pass.builder.AddSpan(state.Descriptor.GetKeySpan(), hlc.Timestamp(bound.PurgeTimestamp-1))
+	case id.IsSystem() && !pass.isErased(progress): // No purge waits for this bound, so the limit only keeps the RemovedBound.
+		pass.builder.AddAllKeys(timestamp - 1)
 	}
 }
 
@@ -220,7 +225,8 @@ func (pass *boundPass) keepReplicaProgress(key boundKey, span keyspan.Span) *bou
 	previous := pass.previousProgress[key]
 	if previous == nil {
 		for parentKey, parent := range pass.previousProgress { // The spans of one pass are disjoint, so at most one matches.
-			if parentKey.shardID != 0 && parentKey.timestamp == key.timestamp && parent.span.ContainsSpan(span) {
+			if parentKey.shardID != 0 && parentKey.shardID.IsSystem() == key.shardID.IsSystem() &&
+				parentKey.timestamp == key.timestamp && parent.span.ContainsSpan(span) {
 				previous = parent
 			}
 		}
@@ -250,7 +256,15 @@ func (eraser *boundEraser) startCleanup() {
 		if err != nil {
 			finishCleanup(err)
 		} else {
-			eraser.cacheFile.save(finishCleanup)
+			eraser.options.Store.Repair.RemoveMergedBounds(eraser.getShardStart, func() { eraser.cacheFile.save(finishCleanup) })
 		}
 	})
+}
+
+// getShardStart returns the start key of the shard that has key, in the key space of shard id.
+func (eraser *boundEraser) getShardStart(id identity.ShardID, key []byte) []byte {
+	if id.IsSystem() {
+		return eraser.options.SystemRoutes.FindSegment(key).Span.Start
+	}
+	return eraser.options.Routes.FindSegment(key).Span.Start
 }

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
@@ -17,46 +18,88 @@ import (
 )
 
 // PlanBoundaryRemoval examines a shard that the node leads, and whose Boundary is marked. If isDue, the shard's start key should
-// now go by a merge, after split unless its Key is nil. That split leaves the merge no row, and nothing else that
-// could make the target refuse it. The removal waits for the end of the deletion's history, so that no deleted row is copied.
-func (service *Service) PlanBoundaryRemoval(id identity.ShardID, done func(split Split, isDue bool)) {
+// now go by a merge, after split unless its Key is nil. That split leaves the merge no row, at most maxCopyBytes of history, and
+// nothing else that could make the target refuse it. The removal waits for the end of the deletion's history.
+func (service *Service) PlanBoundaryRemoval(id identity.ShardID, maxCopyBytes int, done func(split Split, isDue bool)) {
 	leader := service.Store.FindReplica(id)
 	if leader == nil || leader.GetState().Boundary.GetPurgeTimestamp() == 0 {
 		done(Split{}, false)
 		return
 	}
 	state := leader.GetState()
-	keepBoundary := func() {
-		delete(service.boundarySplitKeys, id)
-		leader.ProposeMergeStep(state.NewKeepBoundaryStep(), func(*pb.Error) { done(Split{}, false) })
-	}
+	start := state.Descriptor.Start
 	switch isInHistory := state.GCThreshold < hlc.Timestamp(state.Boundary.PurgeTimestamp); {
-	case isInHistory && state.Boundary.IsManual && !leader.GetMachine().GetTree().HasVersions(): // A pre-split waits for its data.
-		keepBoundary()
-	case isInHistory, !id.IsSystem() && state.IsStartKeyStoredByRule(service.Store.Erasure.GetPolicy()):
+	case isInHistory && state.Boundary.IsManual && !leader.GetMachine().GetTree().HasVersions(), // A pre-split waits for its data.
+		id.IsSystem() && string(start) == identity.DirectoryEndKey:
+		service.keepBoundary(leader, state.NewKeepBoundaryStep(), done)
+	case !id.IsSystem() && state.IsStartKeyStoredByRule(service.Store.Erasure.GetPolicy()):
+		done(Split{}, false)
+	case state.Boundary.PurgeTimestamp == shard.RuleBoundMark:
+		step := &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_MARK_BOUNDARY, Id: uint64(max(state.GCThreshold, state.RequestedGCThreshold)) + 1}
+		leader.ProposeMergeStep(step, func(*pb.Error) { done(Split{}, false) })
+	case isInHistory:
 		done(Split{}, false)
 	default:
-		service.findFirstRow(leader, state, state.Descriptor.Start, func(firstKey []byte, err error) {
-			switch {
+		service.findFirstRow(leader, state, start, func(firstKey []byte, err error) {
+			switch isOldSystemShard := id.IsSystem() && !state.MarksAllDeletions(); {
 			case err != nil:
 				done(Split{}, false)
-			case bytes.HasPrefix(firstKey, state.Descriptor.Start), id.IsSystem() && firstKey != nil:
-				keepBoundary()
-			case id.IsSystem():
+			case bytes.HasPrefix(firstKey, start), isOldSystemShard && firstKey != nil:
+				service.keepBoundary(leader, state.NewKeepBoundaryStep(), done)
+			case isOldSystemShard:
 				done(Split{}, true)
+			case len(state.Descriptor.End) > 0 && bytes.Equal(service.boundarySplitKeys[id], state.Descriptor.End):
+				// The rows are newer than the split. With descending keys, another split would find newer ones again.
+				service.planSplitsForRemoval(leader, state, nil, 0, done)
 			default:
-				service.planSplitsForRemoval(leader, state, firstKey, done)
+				service.examineHistory(leader, state, firstKey, maxCopyBytes, done)
 			}
 		})
 	}
 }
 
-// planSplitsForRemoval continues PlanBoundaryRemoval for a data shard whose first row, if any, is firstKey.
-func (service *Service) planSplitsForRemoval(leader *replica.Replica, state *shard.State, firstKey []byte, done func(Split, bool)) {
-	id, span := leader.GetShardID(), state.Descriptor.GetKeySpan()
-	if bytes.Equal(service.boundarySplitKeys[id], span.End) && !span.IsUnbounded() {
-		firstKey = nil // The rows are newer than the split. With descending keys, another split would find newer ones again.
+func (service *Service) keepBoundary(leader *replica.Replica, step *shardpb.MergeStep, done func(Split, bool)) {
+	delete(service.boundarySplitKeys, leader.GetShardID())
+	delete(service.cancelledSources, leader.GetShardID())
+	leader.ProposeMergeStep(step, func(*pb.Error) { done(Split{}, false) })
+}
+
+// examineHistory continues PlanBoundaryRemoval for a shard whose first row, if any, is firstKey. If the merge may not copy the
+// deleted rows before that, the bound moves only to the first of them, and stays marked for their deletions.
+func (service *Service) examineHistory(leader *replica.Replica, state *shard.State, firstKey []byte, maxCopyBytes int, done func(Split, bool)) {
+	if !state.MarksAllDeletions() {
+		service.planSplitsForRemoval(leader, state, firstKey, 0, done)
+		return
 	}
+	if service.isHeldPastErasure(state) || service.cancelledSources[leader.GetShardID()] {
+		maxCopyBytes = 0
+	}
+	var deletedKey []byte
+	service.inspectView(leader, func(view *lsm.View) (err error) {
+		span := keyspan.Span{Start: state.Descriptor.Start, End: firstKey}.Intersect(state.Descriptor.GetKeySpan())
+		deletedKey, err = view.FindHistoryStart(span, max(state.GetReadThreshold(), view.GetGCThreshold()), state.HighestTimestamp, maxCopyBytes)
+		return err
+	}, func(err error) {
+		isPrefix := bytes.HasPrefix(deletedKey, state.Descriptor.Start)
+		switch {
+		case err != nil:
+			done(Split{}, false)
+		case isPrefix && hlc.Timestamp(state.Boundary.MarkTimestamp) > state.GCThreshold:
+			service.keepBoundary(leader, &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_KEEP_BOUNDARY, Id: uint64(state.GCThreshold)}, done)
+		case deletedKey != nil && !isPrefix:
+			service.planSplitsForRemoval(leader, state, deletedKey, state.GCThreshold+1, done)
+		default:
+			service.planSplitsForRemoval(leader, state, firstKey, 0, done)
+		}
+	})
+}
+
+// planSplitsForRemoval ends PlanBoundaryRemoval. The merge must not have firstKey, unless that is nil. If that is not
+// the key of a row, it was deleted at or after deletionTimestamp.
+func (service *Service) planSplitsForRemoval(leader *replica.Replica, state *shard.State, firstKey []byte, deletionTimestamp hlc.Timestamp,
+	done func(Split, bool),
+) {
+	id, span := leader.GetShardID(), state.Descriptor.GetKeySpan()
 	var splitKey, previousSplitKey []byte
 	addKey := func(key []byte) {
 		if len(key) > 0 && span.ContainsKey(key) && (splitKey == nil || bytes.Compare(key, splitKey) < 0) {
@@ -66,9 +109,13 @@ func (service *Service) planSplitsForRemoval(leader *replica.Replica, state *sha
 	if addKey(firstKey); checkMetadataSize(leader) != nil {
 		addKey(state.FindFirstRuleBound())
 	}
-	// Only shards with the same holds and load jobs merge, so no bound of one may lie inside either.
-	previous := service.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
-	for _, bound := range service.Store.Erasure.GetPolicy().ListBounds() {
+	// Only shards with the same holds and load jobs merge, and the directory does not, so no such bound may lie inside either.
+	routes, fixedBounds := service.getRoutes(id.IsSystem()), [][]byte{[]byte(identity.DirectoryEndKey)}
+	if !id.IsSystem() {
+		fixedBounds = service.Store.Erasure.GetPolicy().ListBounds()
+	}
+	previous := routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
+	for _, bound := range fixedBounds {
 		if addKey(bound); bytes.Compare(previous.Start, bound) < 0 && bytes.Compare(bound, span.Start) < 0 &&
 			bytes.Compare(previousSplitKey, bound) < 0 {
 			previousSplitKey = bound
@@ -77,9 +124,9 @@ func (service *Service) planSplitsForRemoval(leader *replica.Replica, state *sha
 	switch {
 	case splitKey != nil:
 		service.boundarySplitKeys[id] = splitKey
-		done(Split{splitKey, getMarkTimestamp(state)}, true)
+		done(Split{splitKey, cmp.Or(deletionTimestamp, getMarkTimestamp(state))}, true)
 	case previousSplitKey != nil:
-		service.SplitAtKey(previousSplitKey, func(*pb.Error) { done(Split{}, false) })
+		service.SplitAtKey(routes, previousSplitKey, func(*pb.Error) { done(Split{}, false) })
 	default:
 		done(Split{}, true)
 	}
@@ -130,13 +177,8 @@ func getPrefixAbove(key, lowest []byte) []byte {
 // findFirstRow calls done with the shard's lowest key from start on that has a row in state or later, or nil.
 func (service *Service) findFirstRow(leader *replica.Replica, state *shard.State, start []byte, done func(firstKey []byte, err error)) {
 	var firstKey []byte
-	tree, span := leader.GetMachine().GetTree(), keyspan.Span{Start: start}.Intersect(state.Descriptor.GetKeySpan())
-	env.RunTask(service.Executor, service.Loop, env.TaskInspect, func() (err error) {
-		view := tree.AcquireView()
-		if view == nil {
-			return lsm.ErrClosed
-		}
-		defer view.Release()
+	span := keyspan.Span{Start: start}.Intersect(state.Descriptor.GetKeySpan())
+	service.inspectView(leader, func(view *lsm.View) (err error) {
 		for unread := &span; unread != nil && !unread.IsEmpty() && firstKey == nil && err == nil; {
 			unread, err = view.ScanPage(*unread, max(state.HighestTimestamp, view.GetGCThreshold()), false, func(key, _ []byte, _ hlc.Timestamp) bool {
 				firstKey = bytes.Clone(key)
@@ -145,6 +187,19 @@ func (service *Service) findFirstRow(leader *replica.Replica, state *shard.State
 		}
 		return err
 	}, func(err error) { done(firstKey, err) })
+}
+
+// inspectView runs readView on a worker, and done on the loop.
+func (service *Service) inspectView(leader *replica.Replica, readView func(*lsm.View) error, done func(error)) {
+	tree := leader.GetMachine().GetTree()
+	env.RunTask(service.Executor, service.Loop, env.TaskInspect, func() error {
+		view := tree.AcquireView()
+		if view == nil {
+			return lsm.ErrClosed
+		}
+		defer view.Release()
+		return readView(view)
+	}, done)
 }
 
 // ReportBoundaryMark sends the mark of a follower to its leader. Releases 0.8.0 and 0.9.0 have marked some splits differently,

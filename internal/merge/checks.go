@@ -18,7 +18,8 @@ import (
 )
 
 // checkShard reports why the shard of leader cannot be the target or the source of a new merge.
-func (service *Service) checkShard(leader *replica.Replica) *pb.Error {
+// If that removesBound, a hold refuses only the steps that have a version: see removeWatermark.
+func (service *Service) checkShard(leader *replica.Replica, removesBound bool) *pb.Error {
 	state, id := leader.GetState(), leader.GetShardID()
 	erasureTarget := service.Store.Erasure.GetTarget(service.Clock.GetPhysicalTime())
 	switch {
@@ -32,13 +33,20 @@ func (service *Service) checkShard(leader *replica.Replica) *pb.Error {
 		return newConflict("a replica of shard %d is down, unverified or moving", id)
 	case leader.HasFullDisk():
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot merge while the disk of a replica is full", id)
-	// A log has one erasure watermark for all keys, which a copy of older history would lower.
-	case max(state.GCThreshold, state.GCPolicy.GetHeldTimestamp(state.Descriptor.GetKeySpan())) < erasureTarget:
+	case service.isHeldPastErasure(state) && removesBound:
+	case service.isHeldPastErasure(state):
 		return newRefusal("shard %d has a hold on history that is due for erasure", id)
 	case state.GCPolicy == nil || state.GCThreshold < erasureTarget:
 		return newConflict("the GC threshold of shard %d is %d, behind the erasure target %d", id, state.GCThreshold, erasureTarget)
 	}
 	return nil
+}
+
+// isHeldPastErasure reports whether a hold keeps history of the shard that is due for erasure. A log has one erasure watermark
+// for all keys, which a copy of that history would lower.
+func (service *Service) isHeldPastErasure(state *shard.State) bool {
+	return max(state.GCThreshold, state.GCPolicy.GetHeldTimestamp(state.Descriptor.GetKeySpan())) <
+		service.Store.Erasure.GetTarget(service.Clock.GetPhysicalTime())
 }
 
 // checkDrainProgress fails if a write or a receipt has kept the shard from draining for longer than stepTimeout. It then waits for

@@ -52,8 +52,8 @@ type Options struct {
 	RecoveryTimestamp hlc.Timestamp
 	// GetMergeSequence returns the sequence of the directory's record of a shard once that has its last merge, and zero before.
 	GetMergeSequence func(*pb.ShardDescriptor) uint64
-	// SplitAtKey splits the data shard that holds key, on any node.
-	SplitAtKey func(key []byte, done func(*pb.Error))
+	// SplitAtKey splits the shard of routes that holds key, on any node.
+	SplitAtKey func(routes *routing.Cache, key []byte, done func(*pb.Error))
 	// GetWatermarks returns the erasure watermarks that the cluster has reported.
 	GetWatermarks func() watermark.Map
 	// IsDestroyed reports whether an operator has declared the node's disk destroyed.
@@ -78,14 +78,16 @@ type Service struct {
 	trimming map[identity.ShardID]bool
 	// boundarySplitKeys has, for a shard that this node leads, the key at which PlanBoundaryRemoval has asked to split it.
 	boundarySplitKeys map[identity.ShardID][]byte
-	stats             Stats
+	// cancelledSources has the shards that this node leads, and whose last merge as a source was cancelled.
+	cancelledSources map[identity.ShardID]bool
+	stats            Stats
 }
 
 // New registers the handlers of a Service, before the loop runs.
 func New(options Options) *Service {
 	service := &Service{
 		Options: options, targets: map[identity.ShardID]*target{}, trimming: map[identity.ShardID]bool{},
-		boundarySplitKeys: map[identity.ShardID][]byte{},
+		boundarySplitKeys: map[identity.ShardID][]byte{}, cancelledSources: map[identity.ShardID]bool{},
 	}
 	leaderMethod.Handle(options.Endpoint, service.handleLeaderRequest)
 	voterMethod.Handle(options.Endpoint, service.handleVoterRequest)
@@ -131,6 +133,7 @@ func (service *Service) observeLeaderState(id identity.ShardID, state *shard.Sta
 func (service *Service) observeLeadershipLost(id identity.ShardID) {
 	delete(service.targets, id)
 	delete(service.boundarySplitKeys, id)
+	delete(service.cancelledSources, id)
 }
 
 func (service *Service) getRoutes(isSystem bool) *routing.Cache {

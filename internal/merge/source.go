@@ -28,7 +28,7 @@ const (
 
 // checkSource fails unless the shard of leader could merge into the target that request describes.
 func (service *Service) checkSource(leader *replica.Replica, request *mergepb.LeaderRequest) *mergepb.Response {
-	failure := cmp.Or(service.checkShard(leader), comparePolicies(leader.GetState(), request.CheckSource),
+	failure := cmp.Or(service.checkShard(leader, leader.GetState().Boundary.GetPurgeTimestamp() != 0), comparePolicies(leader.GetState(), request.CheckSource),
 		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader))
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
@@ -153,11 +153,16 @@ func (service *Service) readChunk(leader *replica.Replica, read *mergepb.Read, r
 	}
 	step := &shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_COPY, Id: read.Merge.Id, Watermark: uint64(state.GCThreshold)}
 	frozenTimestamp, maxBytes := leader.GetFrozenTimestamp(), cmp.Or(service.Store.GetBudgets().MergeChunkBytes, defaultChunkBytes)
+	isHeld := service.isHeldPastErasure(state)
+	var refusal *pb.Error
 	env.RunTask(service.Executor, service.Loop, env.TaskRead, func() error {
 		err := readVersions(machine.GetTree(), cursor, maxBytes, step)
 		if err == nil && cursor.IsLastPass && cursor.Through == 0 {
 			step.Kind, step.Source, step.AfterTimestamp = shardpb.MergeStep_KIND_FINISH, state.Descriptor, uint64(frozenTimestamp)
 			step.SourceMetadata = machine.ExportFrozenMetadata(state)
+		}
+		if err == nil && isHeld {
+			refusal = removeWatermark(state, step)
 		}
 		return err
 	}, func(err error) {
@@ -171,10 +176,29 @@ func (service *Service) readChunk(leader *replica.Replica, read *mergepb.Read, r
 		case latest.Descriptor != state.Descriptor || leader.HasUnappliedChange() ||
 			uint64(latest.GetReadThreshold()) > cursor.GcThreshold || uint64(latest.DeleteThreshold) > cursor.DeleteThreshold:
 			respond(&mergepb.Response{Error: newRefusal("the descriptor or the GC threshold of shard %d has changed", state.Descriptor.Id)})
+		case refusal != nil:
+			respond(&mergepb.Response{Error: refusal})
 		default:
 			respond(&mergepb.Response{Step: step, Cursor: cursor})
 		}
 	})
+}
+
+// removeWatermark keeps a step of the held source from lowering the watermark of the target's logs. It drops the hashes of values
+// that only the hold has kept, and fails if a version or another hash remains.
+func removeWatermark(source *shard.State, step *shardpb.MergeStep) *pb.Error {
+	hasHash := false
+	if len(step.SourceMetadata) > 0 {
+		var err error
+		if step.SourceMetadata, hasHash, err = shard.RemoveValueHashes(step.SourceMetadata, source.RequestedGCThreshold); err != nil {
+			return newRefusal("%v", err)
+		}
+	}
+	if hasHash || (lsm.CopyChunk{Records: step.Records}).HasReadableVersion(source.GCThreshold) {
+		return newRefusal("shard %d has a version or a recent write, and a hold on history that is due for erasure", source.Descriptor.Id)
+	}
+	step.Watermark = 0
+	return nil
 }
 
 // readVersions adds the next chunk to step, and advances cursor.
@@ -203,6 +227,8 @@ func (service *Service) releaseSource(leader *replica.Replica, merge *shardpb.Me
 	state := leader.GetState()
 	switch {
 	case isSourceOf(state, merge):
+		delete(service.boundarySplitKeys, leader.GetShardID())
+		service.cancelledSources[leader.GetShardID()] = true
 		leader.ResumeCommands()
 		leader.ProposeMergeStep(&shardpb.MergeStep{Kind: shardpb.MergeStep_KIND_UNFREEZE, Id: merge.Id}, done)
 	case state.Descriptor.Generation > merge.Source.GetGeneration() || hlc.Timestamp(merge.Id) <= service.RecoveryTimestamp:

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -134,11 +136,12 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		done(nil)
 		return
 	}
+	removesBound := offer.Reason == mergepb.Reason_REASON_PURGED_BOUNDARY
 	checkTarget := func() *pb.Error {
 		if len(service.targets) >= maxActiveCount || leader.IsGCPaused() {
 			return newConflict("shard %d or its leader is busy with another merge", state.Descriptor.Id)
 		}
-		return cmp.Or(service.checkShard(leader), service.CheckOffer(leader.GetShardID(), offer))
+		return cmp.Or(service.checkShard(leader, removesBound), service.CheckOffer(leader.GetShardID(), offer))
 	}
 	if failure := checkTarget(); failure != nil {
 		done(failure)
@@ -156,8 +159,9 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 			failure = newConflict("shard %d or the next one has changed", state.Descriptor.Id)
 		}
 		// The source of a purged bound has split its rows off, and only this merge lets the purge be erased.
-		if failure == nil && state.Descriptor.CountVoters() < source.CountVoters() && offer.Reason != mergepb.Reason_REASON_PURGED_BOUNDARY {
-			failure = newRefusal("shard %d has %d voters, and the previous one has only %d", source.Id, source.CountVoters(), state.Descriptor.CountVoters())
+		// copyChunk refuses any row that has arrived since.
+		if failure == nil && !removesBound {
+			failure = compareVoterCounts(state.Descriptor, source)
 		}
 		done(failure)
 		switch {
@@ -168,6 +172,13 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 			added.stopMerge()
 		}
 	})
+}
+
+func compareVoterCounts(target, source *pb.ShardDescriptor) *pb.Error {
+	if target.CountVoters() < source.CountVoters() {
+		return newRefusal("shard %d has %d voters, and the previous one has only %d", source.Id, source.CountVoters(), target.CountVoters())
+	}
+	return nil
 }
 
 func (target *target) prepareVoters(source *pb.ShardDescriptor) {
@@ -225,11 +236,14 @@ func (target *target) copyChunk() {
 		target.leader.DrainCommands(callTimeout)
 	}
 	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
+		voterRefusal := compareVoterCounts(state.Descriptor, state.Merge.GetSource())
 		switch step := response.Step; {
 		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT:
 			target.repeatStep(target.copyChunk, stepTimeout, response.Error)
 		case response.Error != nil:
 			target.abandonMerge(response.Error)
+		case voterRefusal != nil && (lsm.CopyChunk{Records: step.Records}).HasReadableVersion(hlc.Timestamp(response.Cursor.GcThreshold)):
+			target.abandonMerge(voterRefusal)
 		case step.Kind == shardpb.MergeStep_KIND_FINISH:
 			target.finishMerge(step)
 		case len(step.Tombstones)+len(step.Records) == 0:

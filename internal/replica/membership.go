@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -176,6 +177,8 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, bounda
 	// The bound of a hold lasts as long as the hold, because shards with different holds do not merge.
 	if version.ShardMerges.IsEnabled(replica.state.ClusterVersion) && !split.IsAtHoldBounds {
 		split.Boundary = boundary
+	} else if split.IsAtHoldBounds && replica.state.MarksAllDeletions() {
+		split.Boundary = &shardpb.Boundary{PurgeTimestamp: cmp.Or(boundary.GetPurgeTimestamp(), shard.RuleBoundMark)}
 	}
 	for _, id := range shardIDs {
 		split.ShardIds = append(split.ShardIds, uint64(id))

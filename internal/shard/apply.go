@@ -255,7 +255,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.advanceDeleteThreshold()
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
-	state.updateRemovedBounds(timestamp, false)
+	state.updateRemovedBounds(timestamp, false, hlc.Timestamp(command.GetErasedThrough()))
 }
 
 func (machine *Machine) releaseReceipts(through uint64) {

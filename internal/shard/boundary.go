@@ -11,20 +11,31 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // A split's key is a prefix of a row's key, so it must not outlive the last such row. Every deletion of a key with that prefix marks
 // the shard's Boundary. The mark outlasts the deletion, until the leader has found a remaining row with the prefix, or has removed
 // the key by a merge. See journal/purged-bounds.md.
 
+// RuleBoundMark is the Boundary.PurgeTimestamp of a split at the bound of a hold or load job, which delays no purge. The end of such
+// a span is the prefix of none of its keys, so no deletion would mark it. The leader lowers the mark once no rule stores the key.
+const RuleBoundMark = uint64(hlc.MaxTimestamp)
+
 // copyWithoutPurge accepts nil.
 func copyWithoutPurge(boundary *shardpb.Boundary) *shardpb.Boundary {
 	return &shardpb.Boundary{IsManual: boundary.GetIsManual(), ExpirationTimestamp: boundary.GetExpirationTimestamp()}
 }
 
-// MarksAllDeletions is false for a system shard and before version.BoundPrefixes. Only markPurgedSpan then marks the Boundary.
-func (state *State) MarksAllDeletions() bool {
-	return version.BoundPrefixes.IsEnabled(state.ClusterVersion) && !state.Descriptor.GetShardID().IsSystem()
+// MarksAllDeletions is false while only markPurgedSpan marks the Boundary.
+func (state *State) MarksAllDeletions() bool { return state.isBoundGateEnabled(version.BoundPrefixes) }
+
+// isBoundGateEnabled reports whether the shard has gate, which applies to a system shard only from version.SystemBounds on.
+func (state *State) isBoundGateEnabled(gate version.Gate) bool {
+	if state.Descriptor.GetShardID().IsSystem() {
+		gate = version.SystemBounds
+	}
+	return gate.IsEnabled(state.ClusterVersion)
 }
 
 // HasDeletions reports whether a key of the shard may ever have been deleted.
@@ -180,8 +191,7 @@ func (state *State) mergeBoundary(source *State) {
 // addRemovedBounds adds those of the source of a merge, and its start key if that is marked.
 func (state *State) addRemovedBounds(source *State) {
 	var added []*shardpb.RemovedBound
-	if commit := source.Boundary.GetPurgeTimestamp(); commit != 0 && version.RemovedBounds.IsEnabled(state.ClusterVersion) &&
-		!state.Descriptor.GetShardID().IsSystem() {
+	if commit := source.Boundary.GetPurgeTimestamp(); commit != 0 && state.isBoundGateEnabled(version.RemovedBounds) {
 		added = append(added, &shardpb.RemovedBound{PurgeTimestamp: commit, Timestamp: uint64(hlc.MaxTimestamp)})
 	}
 	state.RemovedBounds = shardpb.JoinRemovedBounds(state.RemovedBounds, source.RemovedBounds, added)
@@ -194,15 +204,27 @@ func (state *State) AwaitsDirectoryRecord() bool {
 		slices.ContainsFunc(state.RemovedBounds, func(bound *shardpb.RemovedBound) bool { return hlc.Timestamp(bound.Timestamp) == hlc.MaxTimestamp })
 }
 
+// GetBoundWatermark returns the timestamp through which the cluster's watermarks show that the shard's RemovedBounds are erased.
+func (state *State) GetBoundWatermark(cluster watermark.Map) hlc.Timestamp {
+	if state.Descriptor.GetShardID().IsSystem() {
+		return cluster.Base
+	}
+	return cluster.GetLowestIn(state.Descriptor.GetKeySpan())
+}
+
 // updateRemovedBounds gives timestamp to the bound that State.Merge no longer has. It drops the bounds that are two erasure
-// deadlines behind the GC threshold.
-func (state *State) updateRemovedBounds(timestamp hlc.Timestamp, isRecorded bool) {
+// deadlines behind the GC threshold, and at or below erasedThrough.
+func (state *State) updateRemovedBounds(timestamp hlc.Timestamp, isRecorded bool, erasedThrough hlc.Timestamp) {
+	dropThrough := state.GCThreshold.Add(-2 * state.GCPolicy.GetErasureDeadline())
+	if version.BoundWatermarks.IsEnabled(state.ClusterVersion) {
+		dropThrough = min(dropThrough, erasedThrough)
+	}
 	var kept []*shardpb.RemovedBound
 	for _, bound := range state.RemovedBounds {
 		if hlc.Timestamp(bound.Timestamp) == hlc.MaxTimestamp && state.Merge.GetPhase() != MergeFinished {
 			bound = &shardpb.RemovedBound{PurgeTimestamp: bound.PurgeTimestamp, Timestamp: uint64(timestamp), IsRecorded: isRecorded}
 		}
-		if hlc.Timestamp(bound.Timestamp) > state.GCThreshold.Add(-2*state.GCPolicy.GetErasureDeadline()) {
+		if hlc.Timestamp(bound.Timestamp) > dropThrough {
 			kept = append(kept, bound)
 		}
 	}

@@ -144,7 +144,7 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 		next.markBoundary(hlc.Timestamp(step.Id))
 	default:
 		next.Merge = nil
-		next.updateRemovedBounds(timestamp, step.AfterTimestamp != 0)
+		next.updateRemovedBounds(timestamp, step.AfterTimestamp != 0, 0)
 	}
 	if err == nil {
 		machine.state = next

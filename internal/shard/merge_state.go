@@ -24,6 +24,34 @@ func (machine *Machine) ExportFrozenMetadata(frozen *State) (metadata []byte) {
 	return append(metadata, encodeMetadata(frozen, &machine.results)...)
 }
 
+// RemoveValueHashes returns a result of ExportFrozenMetadata without the hashes of the writes through timestamp, and whether any remain.
+func RemoveValueHashes(metadata []byte, timestamp hlc.Timestamp) (_ []byte, hasHash bool, _ error) {
+	decoded, err := DecodeMetadata(metadata)
+	if err != nil {
+		return nil, false, err
+	}
+	latestRecords := getLatestRecords(decoded)
+	decoded.Clients = slices.DeleteFunc(decoded.Clients, func(record *shardpb.ClientResults) bool { return latestRecords[record.ClientId] != record })
+	for _, record := range decoded.Clients {
+		for _, result := range record.Results {
+			if hlc.Timestamp(result.Timestamp) <= timestamp {
+				result.ValueHash = 0
+			}
+			hasHash = hasHash || result.ValueHash != 0
+		}
+	}
+	return shardpb.MustMarshal(decoded), hasHash, nil
+}
+
+// getLatestRecords omits the superseded records of each client ID.
+func getLatestRecords(metadata *shardpb.Metadata) map[uint64]*shardpb.ClientResults {
+	latestRecords := map[uint64]*shardpb.ClientResults{}
+	for _, record := range metadata.Clients {
+		latestRecords[record.ClientId] = record
+	}
+	return latestRecords
+}
+
 // EstimateMetadataBytes estimates the size of the SpanRules and the deduplication results.
 func (machine *Machine) EstimateMetadataBytes() int64 {
 	table := &machine.results
@@ -119,10 +147,7 @@ func joinGCPolicies(older, newer *shardpb.GCPolicy) *shardpb.GCPolicy {
 // addSourceResults makes the table answer or refuse every request that source does. Of two results with one
 // sequence, it keeps a commit. A retry of the other write is then refused.
 func (table *resultTable) addSourceResults(source *shardpb.Metadata) {
-	latestRecords := map[uint64]*shardpb.ClientResults{}
-	for _, record := range source.Clients {
-		latestRecords[record.ClientId] = record
-	}
+	latestRecords := getLatestRecords(source)
 	for _, clientID := range slices.Sorted(maps.Keys(latestRecords)) {
 		copied := importClient(latestRecords[clientID])
 		id := tombstone.RequestID{ClientID: clientID, Sequence: copied.lowestUnanswered, Timestamp: copied.highestRequestTimestamp}

@@ -40,7 +40,7 @@ func TestAbsentNodeDelaysNoReceiptOfAMergedShardThatItNeverHeld(t *testing.T) {
 func TestBoundOfASystemShardLeavesWithTheReceiptThatItNames(t *testing.T) {
 	t.Parallel()
 	const name = "erase-customer-4711"
-	scenario := startScenario(t, 1, shortenHistory)
+	scenario := startScenario(t, 1, configureAutomaticMerges)
 	gateway, nameKey := scenario.machines[0], string(receipt.NameRow.MakeKey(name))
 	scenario.servePurge(gateway, scenario.makePurge(name, 1))
 	scenario.runFor(time.Second)
@@ -49,8 +49,8 @@ func TestBoundOfASystemShardLeavesWithTheReceiptThatItNames(t *testing.T) {
 	scenario.changePurgeSettings(gateway, &pb.ChangePurgeSettingsRequest{ReceiptRetentionSeconds: 1})
 	scenario.runFor(10 * scenario.erasureDeadline)
 	require.Nil(t, scenario.getDirectoryRow(gateway, nameKey))
-	assert.False(knownbug.ExpectFailure(t, "system-bound-outlives-receipt"),
-		slices.ContainsFunc(gateway.node.SystemRoutes.List(keyspan.Span{}), func(route *pb.Route) bool {
-			return bytes.Contains(route.Shard.Start, []byte(name))
-		}))
+	assert.False(t, slices.ContainsFunc(gateway.node.SystemRoutes.List(keyspan.Span{}), func(route *pb.Route) bool {
+		return bytes.Contains(route.Shard.Start, []byte(name))
+	}))
+	assert.Zero(t, scenario.countKey([]byte(name)))
 }

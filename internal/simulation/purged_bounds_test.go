@@ -331,7 +331,7 @@ func TestLaggingNodeKeepsNoDeletedBound(t *testing.T) {
 	slow.SetTaskLatency(env.TaskBackground, simenv.Latency{})
 	isErased := func() bool { return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED }
 	require.True(t, scenario.waitUntil(isErased, 10*scenario.erasureDeadline))
-	assert.Zero(knownbug.ExpectFailure(t, "lagging-node-keeps-bound"), scenario.countKey(key))
+	assert.Zero(t, scenario.countKey(key))
 }
 
 // The hold keeps no row of the purge. A node is down, so that no merge runs before the held history is due for erasure.
@@ -339,17 +339,14 @@ func TestLaterHoldDoesNotDelayTheErasureOfABound(t *testing.T) {
 	t.Parallel()
 	runScript(t, 0, configureAutomaticMerges, func(scenario *scenario) {
 		scenario.putEveryKey()
-		scenario.splitAtNewRow()
+		key := scenario.splitAtNewRow()
 		receipt := scenario.purgeKeys(3, 4)
 		scenario.machines[founderCount-1].powerOff(2 * scenario.erasureDeadline)
 		scenario.runFor(scenario.historyDuration + 3*time.Second)
 		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.createHold("case", makeKeySpan(1, 8).GetKeySpan(), 0, done) }))
 		scenario.runFor(5 * scenario.erasureDeadline)
-		described := scenario.describeErasure(receipt)
-		for _, delay := range described.Delays {
-			require.Equal(t, pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, delay.Reason, delay.Message)
-		}
-		assert.Equal(knownbug.ExpectFailure(t, "later-hold-blocks-bound-erasure"), pb.PurgeState_PURGE_STATE_ERASED, described.State)
+		assert.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
+		assert.Zero(t, scenario.countKey(key))
 		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.releaseHold("case", done) }))
 		scenario.runFor(scenario.erasureDeadline)
 		assert.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)

@@ -11,12 +11,16 @@ rows' common key prefix. No value stayed.
 and routes kept that bound for ever, because shards never merged.
 
 **Fix:** No choice of the key helps: every key between two keys begins with their common prefix. A [merge](../merges.md#purged-boundaries) now removes the bound once
-the purge has left the history, and `erased` [waits until it has left every node](../purged-bounds.md).
+the purge has left the history, and `erased` [waits until it has left every node](../purged-bounds.md). An automatic split takes a prefix of a visible row, because its
+samples include deleted versions.
 
-An automatic split now takes a prefix of a visible row, because its samples include deleted versions.
+A node's `data-loss` file kept the span that a shard had before its later splits. The cleanup after a merge now ends each such span at a present bound. A narrower
+span can only make an election wait.
 
-**What is left:** A node's `data-loss` file and the plan of a recovery may keep former bounds, and so do [a policy's receipts](known-bound-in-policy-receipt.md) and
-briefly [the stored watermarks](known-bound-in-watermarks.md). A bound that an operator chose stays if its rows were deleted before cluster version 4.
+**What is left:** [The plan of a recovery](recovery-plan-keeps-bound.md) and [a policy's receipts](known-bound-in-policy-receipt.md) keep former bounds, and by reading so do
+[the stored watermarks](known-bound-in-watermarks.md), briefly. A bound that an operator chose stays if its rows were deleted before cluster version 4; `shard merge` removes it.
 
-**Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestSplitBySizeTakesNoKeyOfADeletedRow`,
-`TestShardBoundKeepsNoKeyOfAnErasedRow` and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.
+**Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestSplitBySizeTakesNoKeyOfADeletedRow`, `TestShardBoundKeepsNoKeyOfAnErasedRow`, `TestRecordOfLostDataKeepsNoDeletedBound`
+and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.
+
+**Cost:** A node that has lost data may rewrite `data-loss` once for each removed bound.

@@ -31,7 +31,7 @@ const (
 // Merger runs merges.
 type Merger interface {
 	IsMerging(id identity.ShardID) bool
-	PlanBoundaryRemoval(id identity.ShardID, done func(split merge.Split, isDue bool))
+	PlanBoundaryRemoval(id identity.ShardID, maxCopyBytes int, done func(split merge.Split, isDue bool))
 	AlignSplitKey(id identity.ShardID, key []byte, done func(split merge.Split, isAligned bool))
 	SendOffer(offer *mergepb.Offer, done func(*pb.Error))
 }
@@ -63,7 +63,7 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 			continue
 		}
 		usage.nextOfferTime = now + offerInterval
-		balancer.options.Merger.PlanBoundaryRemoval(id, func(split merge.Split, isDue bool) {
+		balancer.options.Merger.PlanBoundaryRemoval(id, int(balancer.options.SplitBytes/sourceSizeMargin), func(split merge.Split, isDue bool) {
 			usage.nextOfferTime = 0
 			// Continuous trims move a boundary at most once for each step of the GC threshold.
 			switch {

@@ -110,7 +110,7 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
 	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
 	if isStepDue || isBoundDue || scheduler.isEarlyGCDue(local, heldThreshold) {
-		local.nextGCTime = now + min(interval, time.Minute)/2
+		local.nextGCTime, advance.ErasedThrough = now+min(interval, time.Minute)/2, uint64(scheduler.Erasure.getBoundWatermark(local))
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
 		if state.HasOpenDeparture() {
 			leader.Propose(state.NewRecordExposure(false), func(shard.Result) {})

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // The time between the end of the history and the erasure deadline is divided into eight equal
@@ -34,6 +35,7 @@ type ErasureSchedule struct {
 	policy                atomic.Pointer[shardpb.GCPolicy]
 	reportedErasedThrough hlc.Timestamp
 	early                 EarlyTargets
+	clusterWatermarks     watermark.Map
 }
 
 // SetPolicy sets the node's copy of the cluster's policy, which is immutable.

@@ -7,6 +7,8 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // EarlyTargets are watermarks that some files should reach ahead of the schedule, because they may have a purged shard bound.
@@ -20,6 +22,21 @@ type EarlyTargets struct {
 
 // SetEarlyTargets replaces the previous targets.
 func (schedule *ErasureSchedule) SetEarlyTargets(targets EarlyTargets) { schedule.early = targets }
+
+// SetClusterWatermarks sets the watermarks through which the node's leaders drop their shards' RemovedBounds.
+func (schedule *ErasureSchedule) SetClusterWatermarks(cluster watermark.Map) {
+	schedule.clusterWatermarks = cluster
+}
+
+// getBoundWatermark returns AdvanceGC.ErasedThrough. It is zero if a merge may add other keys before the command is applied.
+func (schedule *ErasureSchedule) getBoundWatermark(local Shard) hlc.Timestamp {
+	state := local.Replica.GetState()
+	if len(state.RemovedBounds) == 0 || !version.BoundWatermarks.IsEnabled(state.ClusterVersion) ||
+		state.Merge != nil || local.Replica.HasUnappliedChange() {
+		return 0
+	}
+	return state.GetBoundWatermark(schedule.clusterWatermarks)
+}
 
 // GetMinSystemHistory returns the history that the system shards log. They keep the cluster's, except that the directory drops the
 // rows with a purged bound after this one: the purge has used up one history before the merge replaces those rows.
