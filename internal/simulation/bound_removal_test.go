@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
@@ -218,4 +219,46 @@ func TestPlanOfARecoveryKeepsNoDeletedBound(t *testing.T) {
 		}
 	}
 	assert.Zero(knownbug.ExpectFailure(t, "recovery-plan-keeps-bound"), scenario.countKey(key))
+}
+
+// A full disk prevents merges until the deletions are overdue, so each bound holds the watermarks beside it at another timestamp.
+func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		runScript(t, seed, configureAutomaticMerges, func(scenario *scenario) {
+			scenario.putEveryKey()
+			var keys [][]byte
+			for index := range 3 {
+				keys = append(keys, fmt.Appendf(makeKey(2+2*index), "/customer-%d-name", index))
+				scenario.putRow(keys[index])
+				require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
+					scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(keys[index], done) })
+				}))
+			}
+			scenario.runFor(2 * time.Second)
+			full := scenario.machines[founderCount-1]
+			scenario.setFreeDiskPercent(full, 2)
+			scenario.runFor(2 * time.Second)
+			var receipts []*pb.Purge
+			for _, key := range keys {
+				receipts = append(receipts, scenario.deleteRow(key))
+				scenario.runFor(time.Second)
+			}
+			scenario.runFor(2 * scenario.erasureDeadline)
+			require.True(t, scenario.hasBound(keys[1]))
+			full.disk.SetCapacity(memfs.DefaultCapacityBytes)
+			require.NoError(t, full.disk.Remove(dataDirectory+"/.filler"))
+			isChecked := map[int]bool{}
+			for stepCount := 0; len(isChecked) < len(keys); stepCount++ {
+				require.Less(t, stepCount, int(4*scenario.erasureDeadline/(100*time.Millisecond)))
+				for index, key := range keys {
+					if !isChecked[index] && scenario.isErased(receipts[index]) {
+						isChecked[index] = true
+						assert.Zero(t, scenario.countKey(key), "seed %d, key %s", seed, key)
+					}
+				}
+				scenario.runBriefly()
+			}
+		})
+	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -105,4 +107,34 @@ func TestMergedSourceIsErasedBehindCutLinks(t *testing.T) {
 	scenario.runUntilMergePhase(sourceShard, shard.MergeFrozen)
 	scenario.runFor(10 * time.Second)
 	require.False(t, separated.node.Store.HasShardFiles(sourceShard))
+}
+
+// The disks fill when the merge has finished, and have no space for its checkpoint.
+func TestRowsOfAMergedSourceSurviveTheLossOfAllLogsOnFullDisks(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 2, true })
+	scenario.runFor(2 * time.Second)
+	scenario.putEveryKey()
+	put := &pb.Mutation{Key: makeKey(9), Value: scenario.drawPadding(smallDiskBytes / 50)}
+	require.Nil(t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{put}}))
+	scenario.checkpointAllShards()
+	scenario.offerMerge()
+	mergePhases["finished"](scenario)
+	for _, full := range scenario.machines {
+		scenario.setFreeDiskPercent(full, 1)
+	}
+	scenario.runFor(10 * time.Second)
+	require.True(t, scenario.machines[0].node.Store.Disk.IsFull())
+	for _, full := range scenario.machines {
+		require.Zero(t, full.findReplica(firstShard).GetCheckpointState().Descriptor.MergeGeneration)
+		full.disk.SetCapacity(memfs.DefaultCapacityBytes)
+		require.NoError(t, full.disk.Remove(dataDirectory+"/.filler"))
+	}
+	scenario.loseAllLogs()
+	scenario.runFor(3 * time.Second)
+	scenario.recoverAmong(scenario.machines)
+	scenario.runFor(10 * time.Second)
+	for keyIndex := range scenario.keyCount {
+		require.True(t, scenario.hasRow(scenario.machines[0], keyIndex), "key %d", keyIndex)
+	}
 }

@@ -13,7 +13,8 @@ import (
 // older row, so a node keeps the source's files until one of these has such a checkpoint:
 //
 //   - its own replica of the target. The source stops as soon as that has applied FINISH, because it would get the requests for its keys.
-//   - a quorum of the target, if no local replica has applied FINISH. The source keeps running, so its log is still truncated.
+//   - a quorum of the target, if no local replica has applied FINISH: the source keeps running, so its log is still truncated. Also
+//     if the node's disk is full.
 //   - the sender of a snapshot with the source's keys. That quorum may need the node to install it.
 //
 // A recovery without FINISH then continues the source.
@@ -128,9 +129,9 @@ func (store *Store) waitForMergeCheckpoint(local *localShard, successor, source 
 		interval = min(2*interval, maxCheckpointPollInterval)
 	}
 	pollCheckpoints = func() {
-		if store.findReplacingReplica(source) != nil {
-			// On a full disk, that checkpoint may need the space of the source.
-			handleResult(store.HasMergeCheckpoint(source) || store.Disk.IsFull())
+		// On a full disk, the node's own checkpoint may need the space of the source, so a quorum's suffice.
+		if hasCheckpoint := store.HasMergeCheckpoint(source); hasCheckpoint || store.findReplacingReplica(source) != nil && !store.Disk.IsFull() {
+			handleResult(hasCheckpoint)
 			return
 		}
 		if owner := store.findOwner(local.id, source.Start); owner.GetGeneration() > successor.Generation && owner.HasReplaced(source) {

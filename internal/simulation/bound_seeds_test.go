@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/node"
+)
+
+// deletedBound is the key of a row that is written once, becomes a shard bound, and is deleted.
+type deletedBound struct {
+	key []byte
+	// commit is that of an acknowledged delete, or zero.
+	commit uint64
+}
+
+// isInReceipt reports whether write is a purge that names the key, as a client may after a scan.
+func (bound *deletedBound) isInReceipt(write *checker.Write) bool {
+	key := string(bound.key)
+	return slices.ContainsFunc(write.RangeDeletes, func(span checker.Span) bool {
+		return strings.HasPrefix(span.Start, key) || strings.HasPrefix(span.End, key)
+	}) || len(write.RangeDeletes) > 0 && slices.ContainsFunc(write.Mutations, func(mutation checker.Mutation) bool { return mutation.Key == key })
+}
+
+// scheduleBoundDeletion does not retry the put or the split, so the faults may prevent either.
+func (cluster *cluster) scheduleBoundDeletion(bound *deletedBound) {
+	client := cluster.newClient(true, 3*time.Second)
+	deleteRow := func() {
+		client.runWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: bound.key, Delete: true}}}, cutoffFromClient, func(failure *pb.Error) {
+			if acknowledged := cluster.history.acknowledged; failure == nil {
+				bound.commit = acknowledged[len(acknowledged)-1].Commit
+			}
+		})
+	}
+	put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: bound.key, Value: cluster.drawValue()}}}
+	client.runWrite(put, cutoffFromClient, func(failure *pb.Error) {
+		if failure != nil {
+			return
+		}
+		cluster.runOnAnyNode(func(gateway *node.Node) {
+			gateway.Directory.SplitShard(bound.key, func(failure *pb.Error) {
+				if failure == nil {
+					cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration/2), deleteRow)
+				}
+			})
+		})
+	})
+}
+
+// searchForBounds fails the run if a file has a bound whose deletion is reported as erased. It omits the plans of recoveries, and
+// the disks that were restored from a copy.
+func (cluster *cluster) searchForBounds(bounds []*deletedBound) (erasedCount int) {
+	for _, bound := range bounds {
+		if bound.commit == 0 || bound.commit > uint64(cluster.observed.erasedThrough) || cluster.successor.plan != nil ||
+			slices.ContainsFunc(cluster.history.writes, bound.isInReceipt) {
+			continue
+		}
+		erasedCount++
+		for _, holder := range cluster.machines {
+			for _, name := range holder.disk.ListFiles() {
+				if !holder.isRolledBack && bytes.Contains(holder.disk.ReadFile(name), bound.key[len(bound.key)-len(marker{}):]) {
+					cluster.reportFailure("erasure: %s on node %d has the bound %q, which was deleted at %d", name, holder.id, bound.key, bound.commit)
+				}
+			}
+		}
+	}
+	return erasedCount
+}
+
+// The keys of TestSeeds are written again and again, so only these runs can search the disks for them.
+func TestDeletedBoundsLeaveEveryFileUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	erasedCount := 0
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount)/4; seed++ {
+		cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
+		if !cluster.waitsForErasure {
+			continue
+		}
+		cluster.faultsEnd, cluster.mergesAutomatically = cluster.warmUpDuration+cluster.loadDuration, true
+		cluster.startMachines()
+		cluster.runFor(cluster.warmUpDuration)
+		cluster.startLoad()
+		cluster.scheduleHolds()
+		var bounds []*deletedBound
+		for index := range 3 {
+			bound := &deletedBound{key: fmt.Appendf(makeKey(cluster.random.IntN(cluster.keyCount)), "/customer-%d-name", index)}
+			bounds = append(bounds, bound)
+			cluster.world.Schedule(time.Duration(index)*cluster.loadDuration/8, func() { cluster.scheduleBoundDeletion(bound) })
+		}
+		var searchRepeatedly func()
+		searchedThrough := cluster.observed.erasedThrough
+		searchRepeatedly = func() {
+			if searchedThrough != cluster.observed.erasedThrough {
+				searchedThrough = cluster.observed.erasedThrough
+				cluster.searchForBounds(bounds)
+			}
+			cluster.world.Schedule(100*time.Millisecond, searchRepeatedly)
+		}
+		searchRepeatedly()
+		cluster.runFaultPhase()
+		cluster.checkRecovery()
+		erasedCount += cluster.searchForBounds(bounds)
+		if err := cluster.finish().Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+	t.Logf("searched for %d erased bounds", erasedCount)
+	require.Positive(t, erasedCount)
+}
