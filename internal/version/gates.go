@@ -40,7 +40,8 @@ const (
 	RequestSamples Gate = 3
 	// BoundPrefixes makes every deletion of a key that begins with a shard's start key mark that bound.
 	BoundPrefixes Gate = 4
-	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it.
+	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it, and
+	// keeps that watermark from rising while the directory's replaced records have the bound.
 	BoundWatermarks Gate = 5
 	// SystemBounds applies BoundPrefixes and RemovedBounds to the system shards.
 	SystemBounds Gate = 5
@@ -62,8 +63,18 @@ const (
 	CommitLimits Gate = 4
 	// SuspendedGC lets a successor end the history on time while it keeps the versions of the holds that it may lack.
 	SuspendedGC Gate = 4
+	// NamedRuns makes a shard keep the cutoffs of its last named purges after it has released their receipts.
+	NamedRuns Gate = 5
+	// NamedVersionIDs gives the puts of a named batch a request ID even if it lies in one shard.
+	NamedVersionIDs Gate = 5
+	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
+	SuccessorChanges Gate = 5
+	// RecoveredRoles makes a recovery keep the newest roles that one of its members has a copy of.
+	RecoveredRoles Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
 	OrderedReads Gate = 5
+	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
+	StalledReads Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -85,7 +96,8 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 
-	"tidemark.shard.v1.AdvanceGC.erased_through": BoundWatermarks,
+	"tidemark.shard.v1.AdvanceGC.erased_through":           BoundWatermarks,
+	"tidemark.directory.v1.ClusterRecord.watermark_limits": BoundWatermarks,
 
 	"tidemark.v1.Mutation.computation":          ExtendedWrites,
 	"tidemark.v1.WriteRequest.preconditions":    ExtendedWrites,
@@ -109,6 +121,11 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
 	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
+	"tidemark.recovery.v1.Plan.roles":            RecoveredRoles,
+
+	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
+	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,
+	"tidemark.shard.v1.Receipt.has_version_ids":            NamedVersionIDs,
 
 	"tidemark.v1.CommitPlan.key_cutoff":                      NameCutoffs,
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,
