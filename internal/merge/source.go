@@ -62,14 +62,14 @@ func (service *Service) checkGCSuspension(leader *replica.Replica) *pb.Error {
 	return nil
 }
 
-// checkWatermarkStep fails while the cluster's watermarks differ across a marked bound. After a merge, the directory would store
-// the key until it reports the deletion as erased. Both sides rise to just below the mark once the older marks beside them have gone.
+// checkWatermarkStep fails while the cluster's watermarks differ across a marked bound. After a merge, the directory would need
+// a further erasure for each such key, one after the other. Both sides rise to just below the mark once the older marks beside them have gone.
 func (service *Service) checkWatermarkStep(source *shard.State) *pb.Error {
 	commit := hlc.Timestamp(source.Boundary.GetPurgeTimestamp())
 	if commit == 0 || source.Boundary.PurgeTimestamp == shard.RuleBoundMark || source.Descriptor.GetShardID().IsSystem() {
 		return nil
 	}
-	if lower, isFound := service.GetStoredWatermarks().FindStep(source.Descriptor.Start); isFound && lower < commit-1 {
+	if lower, higher := service.GetStoredWatermarks().GetSides(source.Descriptor.Start); lower < min(higher, commit-1) {
 		return newConflict("shard %d and the previous one have different erasure watermarks, the lower of which is %d", source.Descriptor.Id, lower)
 	}
 	return nil

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
@@ -221,11 +221,11 @@ func TestPlanOfARecoveryKeepsNoDeletedBound(t *testing.T) {
 	assert.Zero(knownbug.ExpectFailure(t, "recovery-plan-keeps-bound"), scenario.countKey(key))
 }
 
-// A full disk prevents merges until the deletions are overdue, so each bound holds the watermarks beside it at another timestamp.
+// Merges are refused, as during a long move, until the deletions are overdue, so each bound holds the watermarks beside it at another timestamp.
 func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		runScript(t, seed, configureAutomaticMerges, func(scenario *scenario) {
+	for seed, deletionOrder := range [][]int{{0, 1, 2}, {2, 1, 0}, {2, 0, 1}} {
+		runScript(t, uint64(seed), configureAutomaticMerges, func(scenario *scenario) {
 			scenario.putEveryKey()
 			var keys [][]byte
 			for index := range 3 {
@@ -236,18 +236,19 @@ func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
 				}))
 			}
 			scenario.runFor(2 * time.Second)
-			full := scenario.machines[founderCount-1]
-			scenario.setFreeDiskPercent(full, 2)
-			scenario.runFor(2 * time.Second)
-			var receipts []*pb.Purge
-			for _, key := range keys {
-				receipts = append(receipts, scenario.deleteRow(key))
+			refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "the test refuses merges")
+			for _, target := range scenario.machines {
+				target.node.Directory.Merges.CheckOffer = func(identity.ShardID, *mergepb.Offer) *pb.Error { return refusal }
+			}
+			receipts := make([]*pb.Purge, len(keys))
+			for _, index := range deletionOrder {
+				receipts[index] = scenario.deleteRow(keys[index])
 				scenario.runFor(time.Second)
 			}
 			scenario.runFor(2 * scenario.erasureDeadline)
 			require.True(t, scenario.hasBound(keys[1]))
-			full.disk.SetCapacity(memfs.DefaultCapacityBytes)
-			require.NoError(t, full.disk.Remove(dataDirectory+"/.filler"))
+			require.Greater(t, len(scenario.machines[0].node.Directory.GetWatermarks().Lagging), 1)
+			refusal = nil
 			isChecked := map[int]bool{}
 			for stepCount := 0; len(isChecked) < len(keys); stepCount++ {
 				require.Less(t, stepCount, int(4*scenario.erasureDeadline/(100*time.Millisecond)))

@@ -2,19 +2,22 @@ package watermark
 
 import (
 	"bytes"
-	"slices"
+	"sort"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
-// FindStep reports whether the watermark changes at key, so that marks contains that key. It returns the lower of the two values.
-func (marks Map) FindStep(key []byte) (lower hlc.Timestamp, isFound bool) {
-	before, after := marks.Base, marks.getAtKey(key)
-	index := slices.IndexFunc(marks.Lagging, func(span Span) bool {
-		return bytes.Compare(span.Start, key) < 0 && (span.EndsAfter(key) || bytes.Equal(span.End, key))
-	})
-	if index >= 0 {
-		before = marks.Lagging[index].Timestamp
+// GetSides returns the watermarks just before key and at key, in ascending order. If they differ, marks contains key.
+func (marks Map) GetSides(key []byte) (lower, higher hlc.Timestamp) {
+	before, at := marks.Base, marks.getAtKey(key)
+	count := sort.Search(len(marks.Lagging), func(index int) bool { return bytes.Compare(marks.Lagging[index].Start, key) >= 0 })
+	if count > 0 {
+		if last := marks.Lagging[count-1]; last.EndsAfter(key) || bytes.Equal(last.End, key) {
+			before = last.Timestamp
+		}
 	}
-	return min(before, after), before != after
+	return min(before, at), max(before, at)
 }
+
+// ListSteps returns, in order, the keys at which the watermark changes.
+func (marks Map) ListSteps() [][]byte { return listBounds(marks, Map{})[1:] }

@@ -175,7 +175,8 @@ func (service *Service) advanceErasure() {
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
 	previous := service.catalog.GetCluster().GetWatermarkMap()
-	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(widened) {
+	limited, removedBounds := service.limitAtRemovedBounds(service.catalog.GetCluster(), widened)
+	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(limited) {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
@@ -187,7 +188,7 @@ func (service *Service) advanceErasure() {
 				transaction.editNode(id).AbsenceWatermark = 0
 			}
 		}
-		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, widened))
+		transaction.setWatermarks(raiseWatermarks(previous, limited), removedBounds)
 	}, func(*directorypb.ServiceResponse) {})
 }
 
