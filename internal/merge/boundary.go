@@ -61,7 +61,12 @@ func (service *Service) PlanBoundaryRemoval(id identity.ShardID, maxCopyBytes in
 func (service *Service) keepBoundary(leader *replica.Replica, step *shardpb.MergeStep, done func(Split, bool)) {
 	delete(service.boundarySplitKeys, leader.GetShardID())
 	delete(service.cancelledSources, leader.GetShardID())
-	leader.ProposeMergeStep(step, func(*pb.Error) { done(Split{}, false) })
+	leader.ProposeMergeStep(step, func(failure *pb.Error) {
+		if failure == nil && leader.IsLeader() {
+			service.keptThrough[leader.GetShardID()] = step.Id
+		}
+		done(Split{}, false)
+	})
 }
 
 // examineHistory continues PlanBoundaryRemoval for a shard whose first row, if any, is firstKey. If the merge may not copy the
@@ -211,9 +216,11 @@ func (service *Service) ReportBoundaryMark(state *shard.State) {
 	}
 }
 
-func adoptBoundaryMark(leader *replica.Replica, request *mergepb.LeaderRequest, done func(*pb.Error)) {
+// adoptBoundaryMark ignores a mark that the follower drops with a logged KEEP_BOUNDARY. Its reports would otherwise undo each of those.
+func (service *Service) adoptBoundaryMark(leader *replica.Replica, request *mergepb.LeaderRequest, done func(*pb.Error)) {
 	state := leader.GetState()
-	if !state.MarksAllDeletions() || state.Boundary.GetPurgeTimestamp() != 0 || !bytes.Equal(state.Descriptor.Start, request.Key) {
+	if !state.MarksAllDeletions() || state.Boundary.GetPurgeTimestamp() != 0 || !bytes.Equal(state.Descriptor.Start, request.Key) ||
+		request.MarkTimestamp <= service.keptThrough[leader.GetShardID()] {
 		done(nil)
 		return
 	}

@@ -80,6 +80,8 @@ type Service struct {
 	trimming map[identity.ShardID]bool
 	// boundarySplitKeys has, for a shard that this node leads, the key at which PlanBoundaryRemoval has asked to split it.
 	boundarySplitKeys map[identity.ShardID][]byte
+	// keptThrough has, for a shard that this node leads, the timestamp of the last KEEP_BOUNDARY that it has applied.
+	keptThrough map[identity.ShardID]uint64
 	// cancelledSources has the shards that this node leads, and whose last merge as a source was cancelled.
 	cancelledSources map[identity.ShardID]bool
 	stats            Stats
@@ -90,6 +92,7 @@ func New(options Options) *Service {
 	service := &Service{
 		Options: options, targets: map[identity.ShardID]*target{}, trimming: map[identity.ShardID]bool{},
 		boundarySplitKeys: map[identity.ShardID][]byte{}, cancelledSources: map[identity.ShardID]bool{},
+		keptThrough: map[identity.ShardID]uint64{},
 	}
 	leaderMethod.Handle(options.Endpoint, service.handleLeaderRequest)
 	voterMethod.Handle(options.Endpoint, service.handleVoterRequest)
@@ -136,6 +139,7 @@ func (service *Service) observeLeadershipLost(id identity.ShardID) {
 	delete(service.targets, id)
 	delete(service.boundarySplitKeys, id)
 	delete(service.cancelledSources, id)
+	delete(service.keptThrough, id)
 }
 
 func (service *Service) getRoutes(isSystem bool) *routing.Cache {
@@ -209,7 +213,7 @@ func (service *Service) handleLeaderRequest(_ identity.NodeID, request *mergepb.
 	case request.Release != nil:
 		service.releaseSource(local, request.Release, fail)
 	case request.MarkTimestamp != 0:
-		adoptBoundaryMark(local, request, fail)
+		service.adoptBoundaryMark(local, request, fail)
 	default:
 		fail(newRefusal("node %d does not know the operation of a merge request", service.NodeID))
 	}

@@ -226,7 +226,6 @@ func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
 	t.Parallel()
 	for seed, deletionOrder := range [][]int{{0, 1, 2}, {2, 1, 0}, {2, 0, 1}} {
 		runScript(t, uint64(seed), configureAutomaticMerges, func(scenario *scenario) {
-			scenario.putEveryKey()
 			var keys [][]byte
 			for index := range 3 {
 				keys = append(keys, fmt.Appendf(makeKey(2+2*index), "/customer-%d-name", index))
@@ -262,4 +261,22 @@ func TestOverdueBoundsLeaveTheStoredWatermarks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The report of a follower that has not yet applied the leader's decision arrives after it.
+func TestDelayedReportOfAMarkDoesNotMarkAKeptBoundAgain(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, configureAutomaticMerges)
+	key := scenario.splitAtNewRow()
+	scenario.runFor(2 * time.Second)
+	scenario.putRow(append(bytes.Clone(key), "row"...))
+	scenario.deleteRow(key)
+	scenario.runBriefly()
+	follower := scenario.machines[0]
+	getState := func() *shard.State { return follower.node.Store.FindReplicaByKey(key, false).GetState() }
+	marked := getState()
+	require.NotZero(t, marked.Boundary.GetPurgeTimestamp())
+	require.True(t, scenario.waitUntil(func() bool { return getState().Boundary.GetPurgeTimestamp() == 0 }, scenario.erasureDeadline))
+	follower.process.Post(func() { follower.node.Directory.Merges.ReportBoundaryMark(marked) })
+	assert.False(t, scenario.waitUntil(func() bool { return getState().Boundary.GetPurgeTimestamp() != 0 }, 2*time.Second))
 }

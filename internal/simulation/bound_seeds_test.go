@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -75,42 +76,46 @@ func (cluster *cluster) searchForBounds(bounds []*deletedBound) (erasedCount int
 	return erasedCount
 }
 
+// runBoundSeed returns the number of erased bounds for which it has searched.
+func runBoundSeed(seed uint64) (erasedCount int, _ error) {
+	cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
+	if !cluster.waitsForErasure {
+		return 0, nil
+	}
+	cluster.faultsEnd, cluster.mergesAutomatically = cluster.warmUpDuration+cluster.loadDuration, true
+	cluster.startMachines()
+	cluster.runFor(cluster.warmUpDuration)
+	cluster.startLoad()
+	cluster.scheduleHolds()
+	var bounds []*deletedBound
+	for index := range 3 {
+		bound := &deletedBound{key: fmt.Appendf(makeKey(cluster.random.IntN(cluster.keyCount)), "/customer-%d-name", index)}
+		bounds = append(bounds, bound)
+		cluster.world.Schedule(time.Duration(index)*cluster.loadDuration/8, func() { cluster.scheduleBoundDeletion(bound) })
+	}
+	var searchRepeatedly func()
+	searchedThrough := cluster.observed.erasedThrough
+	searchRepeatedly = func() {
+		if searchedThrough != cluster.observed.erasedThrough {
+			searchedThrough = cluster.observed.erasedThrough
+			cluster.searchForBounds(bounds)
+		}
+		cluster.world.Schedule(100*time.Millisecond, searchRepeatedly)
+	}
+	searchRepeatedly()
+	cluster.runFaultPhase()
+	cluster.checkRecovery()
+	return cluster.searchForBounds(bounds), cluster.finish().Err
+}
+
 // The keys of TestSeeds are written again and again, so only these runs can search the disks for them.
 func TestDeletedBoundsLeaveEveryFileUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	erasedCount := 0
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount)/4; seed++ {
-		cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
-		if !cluster.waitsForErasure {
-			continue
-		}
-		cluster.faultsEnd, cluster.mergesAutomatically = cluster.warmUpDuration+cluster.loadDuration, true
-		cluster.startMachines()
-		cluster.runFor(cluster.warmUpDuration)
-		cluster.startLoad()
-		cluster.scheduleHolds()
-		var bounds []*deletedBound
-		for index := range 3 {
-			bound := &deletedBound{key: fmt.Appendf(makeKey(cluster.random.IntN(cluster.keyCount)), "/customer-%d-name", index)}
-			bounds = append(bounds, bound)
-			cluster.world.Schedule(time.Duration(index)*cluster.loadDuration/8, func() { cluster.scheduleBoundDeletion(bound) })
-		}
-		var searchRepeatedly func()
-		searchedThrough := cluster.observed.erasedThrough
-		searchRepeatedly = func() {
-			if searchedThrough != cluster.observed.erasedThrough {
-				searchedThrough = cluster.observed.erasedThrough
-				cluster.searchForBounds(bounds)
-			}
-			cluster.world.Schedule(100*time.Millisecond, searchRepeatedly)
-		}
-		searchRepeatedly()
-		cluster.runFaultPhase()
-		cluster.checkRecovery()
-		erasedCount += cluster.searchForBounds(bounds)
-		if err := cluster.finish().Err; err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
+		count, err := runBoundSeed(seed)
+		assert.NoError(t, err, "seed %d", seed)
+		erasedCount += count
 	}
 	t.Logf("searched for %d erased bounds", erasedCount)
 	require.Positive(t, erasedCount)
