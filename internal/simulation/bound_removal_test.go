@@ -17,10 +17,12 @@ import (
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/purge/hold"
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func (scenario *scenario) isErased(receipt *pb.Purge) bool {
@@ -279,4 +281,25 @@ func TestDelayedReportOfAMarkDoesNotMarkAKeptBoundAgain(t *testing.T) {
 	require.True(t, scenario.waitUntil(func() bool { return getState().Boundary.GetPurgeTimestamp() == 0 }, scenario.erasureDeadline))
 	follower.process.Post(func() { follower.node.Directory.Merges.ReportBoundaryMark(marked) })
 	assert.False(t, scenario.waitUntil(func() bool { return getState().Boundary.GetPurgeTimestamp() != 0 }, 2*time.Second))
+}
+
+// Another row keeps the bound, so the erasure needs no merge. The learner gets no snapshot.
+func TestUnfinishedMoveDoesNotDelayErasureBesideAKeptBound(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, func(parameters *parameters) {
+		configureAutomaticMerges(parameters)
+		addSixthMachine(parameters)
+	})
+	key, learner := scenario.splitAtNewRow(), scenario.machines[founderCount]
+	scenario.putRow(append(bytes.Clone(key), "row"...))
+	scenario.runFor(2 * time.Second)
+	scenario.dropChannel(transport.ChannelSnapshot, scenario.machines[:founderCount], []*machine{learner})
+	request := &pb.MoveReplicaRequest{ShardId: scenario.listDataShards()[1].Id, FromNodeId: uint32(scenario.machines[0].id), ToNodeId: uint32(learner.id)}
+	scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.MoveReplica(request, func(*pb.Error) {}) })
+	isMoving := func() bool { return placement.IsChanging(scenario.listDataShards()[1]) }
+	require.True(t, scenario.waitUntil(isMoving, 5*time.Second))
+	receipt := scenario.deleteRow(key)
+	assert.True(t, scenario.waitUntil(func() bool { return scenario.isErased(receipt) }, scenario.erasureDeadline))
+	require.True(t, isMoving())
+	require.NoError(t, scenario.failure)
 }

@@ -14,9 +14,10 @@ the source, and waits for that replica. Any other node asks the target's voters,
 keeps running meanwhile: a stopped one would pin the node's log for as long as the target is unavailable. A snapshot with the source's keys ends the wait, because
 the quorum may need this node. The erasure of a purged bound waits for such replicas.
 
-The checkpoint alone would only narrow the window. Two exceptions remain. A node with a full disk erases the source once its own target has applied `FINISH`,
-because the checkpoint may need that space. A voter of release 0.9.0 or earlier counts as having the checkpoint.
+The checkpoint alone would only narrow the window. A node with a full disk also accepts a quorum's checkpoints, because its own may need the source's space.
+At first it did not wait at all, which lost the rows if all disks filled. A voter of release 0.9.0 or earlier counts as having the checkpoint; such a node does not keep its source either.
 
-**Test:** `TestRowsOfAMergedSourceSurviveTheLossOfAllLogs` in `internal/simulation`, with the shards on the same and on different nodes.
+**Test:** `TestRowsOfAMergedSourceSurviveTheLossOfAllLogs` in `internal/simulation`, with the shards on the same and on different nodes, and
+`TestRowsOfAMergedSourceSurviveTheLossOfAllLogsOnFullDisks`.
 
-**Cost:** One checkpoint for each merge, during which the nodes hold both copies; not measured.
+**Cost:** One checkpoint for each merge, during which the nodes hold both copies, even if all disks are full; not measured.

@@ -10,7 +10,7 @@ left neighbor of two or four. The rows then no longer survived two failures.
 **Cause:** The target keeps its replicas, and nothing compares the voter counts.
 
 **Fix:** The target refuses a source with more voters. The exception is the merge that removes a purged bound, whose source has first split its rows off:
-no shard can gain a voter, so that purge would never be erased.
+no shard can gain a voter, so that purge would never be erased. That merge [copies no row](bound-merge-lowers-voter-count.md).
 
 **Test:** `TestMergeKeepsTheVoterCountOfItsSource` in `internal/simulation`.
 

@@ -69,6 +69,7 @@ func (balancer *Balancer) isUnsettled(replica store.ReplicaInfo) bool {
 
 // Run follows each measurement of leaders, which it may modify.
 func (balancer *Balancer) Run(leaders []store.ReplicaInfo) {
+	balancer.examineMovingShards(leaders)
 	shards := slices.DeleteFunc(leaders, balancer.isUnsettled)
 	balancer.splitBySize(shards)
 	if !balancer.options.DisableMerges && version.ShardMerges.IsEnabled(balancer.options.GetClusterVersion()) {

@@ -80,6 +80,22 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 	}
 }
 
+// examineMovingShards clears the marks of the bounds that stay. A move excludes splits and merges, and each mark delays erasure.
+func (balancer *Balancer) examineMovingShards(leaders []store.ReplicaInfo) {
+	now := balancer.options.Clock.GetMonotonicTime()
+	for _, leader := range leaders {
+		id := leader.Descriptor.GetShardID()
+		usage := balancer.meter.shards[id]
+		if usage != nil && now >= usage.nextOfferTime && leader.Boundary.GetPurgeTimestamp() != 0 && placement.IsChanging(leader.Descriptor) &&
+			!balancer.options.DisableMerges {
+			usage.nextOfferTime = now + offerInterval
+			balancer.options.Merger.PlanBoundaryRemoval(id, 0, func(merge.Split, bool) {
+				usage.nextOfferTime = balancer.options.Clock.GetMonotonicTime() + conflictRetryInterval
+			})
+		}
+	}
+}
+
 func (balancer *Balancer) sendOffer(source store.ReplicaInfo, usage *shardUsage, reason mergepb.Reason) {
 	options, id := &balancer.options, source.Descriptor.GetShardID()
 	offer := &mergepb.Offer{Reason: reason, ShardId: uint64(id), Start: source.Descriptor.Start, Bytes: uint64(source.Bytes)}
