@@ -112,7 +112,7 @@ func runBoundSeed(seed uint64) (erasedCount int, _ error) {
 func TestDeletedBoundsLeaveEveryFileUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	erasedCount := 0
-	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount)/4; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
 		count, err := runBoundSeed(seed)
 		assert.NoError(t, err, "seed %d", seed)
 		erasedCount += count
