@@ -50,7 +50,7 @@ kept some key after `erased`, and each lasting refusal of the merge kept a purge
 ## Costs
 
 Such a purge takes one history, the system history, one or two steps of the GC threshold and about 10 s: 9 hours with the defaults.
-Its merges must fit in the deadline, like its compactions. Overdue bounds with different marks [go one after the other](bugs/known-bound-in-watermarks.md). It also waits for every node, even one without a replica of its span.
+Its merges must fit in the deadline, like its compactions. It also waits for every node, even one without a replica of its span.
 
 ## The second history
 

@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/version"
-	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // MergeShard checks the routes and repeats its offer at each mergePollInterval, for mergeWaitTime.
@@ -32,7 +31,6 @@ func (directory *Directory) newMergeService() *merge.Service {
 		SplitAtKey: func(routes *routing.Cache, key []byte, done func(*pb.Error)) {
 			directory.splitAtKey(routes, key, nil, done)
 		},
-		GetStoredWatermarks: func() watermark.Map { return directory.catalog.GetCluster().GetWatermarkMap() },
 		IsDestroyed: func(node identity.NodeID) bool {
 			return directory.GetNode(node).GetState() == pb.NodeState_NODE_STATE_DESTROYED
 		},

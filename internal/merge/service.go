@@ -56,8 +56,6 @@ type Options struct {
 	SplitAtKey func(routes *routing.Cache, key []byte, done func(*pb.Error))
 	// GetWatermarks returns the erasure watermarks that the cluster has reported.
 	GetWatermarks func() watermark.Map
-	// GetStoredWatermarks is GetWatermarks without the regressions.
-	GetStoredWatermarks func() watermark.Map
 	// IsDestroyed reports whether an operator has declared the node's disk destroyed.
 	IsDestroyed func(identity.NodeID) bool
 	// CheckOffer reports why the policy refuses to merge a source into target.

@@ -29,8 +29,7 @@ const (
 // checkSource fails unless the shard of leader could merge into the target that request describes.
 func (service *Service) checkSource(leader *replica.Replica, request *mergepb.LeaderRequest) *mergepb.Response {
 	failure := cmp.Or(service.checkShard(leader, leader.GetState().Boundary.GetPurgeTimestamp() != 0), comparePolicies(leader.GetState(), request.CheckSource),
-		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader),
-		service.checkWatermarkStep(leader.GetState()))
+		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader))
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
 	}
@@ -58,19 +57,6 @@ func compareRetention(source *shard.State, targetIDs []string) *pb.Error {
 func (service *Service) checkGCSuspension(leader *replica.Replica) *pb.Error {
 	if id := leader.GetShardID(); service.Store.Erasure.IsGCSuspended(id) {
 		return newRefusal("shard %d does not merge until 'tidemark recover finish', because it may have versions of a lost hold", id)
-	}
-	return nil
-}
-
-// checkWatermarkStep fails while the cluster's watermarks differ across a marked bound. After a merge, the directory would need
-// a further erasure for each such key, one after the other. Both sides rise to just below the mark once the older marks beside them have gone.
-func (service *Service) checkWatermarkStep(source *shard.State) *pb.Error {
-	commit := hlc.Timestamp(source.Boundary.GetPurgeTimestamp())
-	if commit == 0 || source.Boundary.PurgeTimestamp == shard.RuleBoundMark || source.Descriptor.GetShardID().IsSystem() {
-		return nil
-	}
-	if lower, higher := service.GetStoredWatermarks().GetSides(source.Descriptor.Start); lower < min(higher, commit-1) {
-		return newConflict("shard %d and the previous one have different erasure watermarks, the lower of which is %d", source.Descriptor.Id, lower)
 	}
 	return nil
 }
@@ -161,7 +147,7 @@ func beginPass(state *shard.State, cursor *mergepb.Cursor, isFrozen bool) *pb.Er
 
 func (service *Service) readChunk(leader *replica.Replica, read *mergepb.Read, respond func(*mergepb.Response)) {
 	state, machine, cursor := leader.GetState(), leader.GetMachine(), proto.CloneOf(read.Cursor)
-	if failure := cmp.Or(beginPass(state, cursor, read.Freezes), checkMetadataSize(leader), service.checkWatermarkStep(state)); failure != nil {
+	if failure := cmp.Or(beginPass(state, cursor, read.Freezes), checkMetadataSize(leader)); failure != nil {
 		respond(&mergepb.Response{Error: failure})
 		return
 	}

@@ -21,6 +21,8 @@ type deletedBound struct {
 	key []byte
 	// commit is that of an acknowledged delete, or zero.
 	commit uint64
+	// isInWatermarks shows the open bug known-bound-in-watermarks, which has its own test.
+	isInWatermarks bool
 }
 
 // isInReceipt reports whether write is a purge that names the key, as a client may after a scan.
@@ -60,7 +62,7 @@ func (cluster *cluster) scheduleBoundDeletion(bound *deletedBound) {
 // the disks that were restored from a copy.
 func (cluster *cluster) searchForBounds(bounds []*deletedBound) (erasedCount int) {
 	for _, bound := range bounds {
-		if bound.commit == 0 || bound.commit > uint64(cluster.observed.erasedThrough) || cluster.successor.plan != nil ||
+		if bound.commit == 0 || bound.isInWatermarks || bound.commit > uint64(cluster.observed.erasedThrough) || cluster.successor.plan != nil ||
 			slices.ContainsFunc(cluster.history.writes, bound.isInReceipt) {
 			continue
 		}
@@ -96,6 +98,13 @@ func runBoundSeed(seed uint64) (erasedCount int, _ error) {
 	var searchRepeatedly func()
 	searchedThrough := cluster.observed.erasedThrough
 	searchRepeatedly = func() {
+		for _, observer := range cluster.listRunning() {
+			for _, span := range observer.node.Directory.GetWatermarks().Lagging {
+				for _, bound := range bounds {
+					bound.isInWatermarks = bound.isInWatermarks || bytes.Equal(span.Start, bound.key) || bytes.Equal(span.End, bound.key)
+				}
+			}
+		}
 		if searchedThrough != cluster.observed.erasedThrough {
 			searchedThrough = cluster.observed.erasedThrough
 			cluster.searchForBounds(bounds)

@@ -17,8 +17,8 @@ samples include deleted versions.
 A node's `data-loss` file kept the span that a shard had before its later splits. The cleanup after a merge now ends each such span at a present bound. A narrower
 span can only make an election wait.
 
-**What is left:** [The plan of a recovery](recovery-plan-keeps-bound.md) and [a policy's receipts](known-bound-in-policy-receipt.md) keep former bounds.
-A bound that an operator chose stays if its rows were deleted before cluster version 4; `shard merge` removes it.
+**What is left:** [The plan of a recovery](recovery-plan-keeps-bound.md) and [a policy's receipts](known-bound-in-policy-receipt.md) keep former bounds, and so do
+[the stored watermarks](known-bound-in-watermarks.md) if the erasure is late. A bound that an operator chose stays if its rows were deleted before cluster version 4; `shard merge` removes it.
 
 **Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestSplitBySizeTakesNoKeyOfADeletedRow`, `TestShardBoundKeepsNoKeyOfAnErasedRow`, `TestRecordOfLostDataKeepsNoDeletedBound`
 and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.

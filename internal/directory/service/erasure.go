@@ -175,8 +175,7 @@ func (service *Service) advanceErasure() {
 	widened := service.widenToShards(result)
 	service.erasureRound, service.roundWatermarks = service.erasureRound+1, widened
 	previous := service.catalog.GetCluster().GetWatermarkMap()
-	limited, removedBounds := service.limitAtRemovedBounds(service.catalog.GetCluster(), widened)
-	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(limited) {
+	if result.Base == 0 || len(members.regressedIDs) == 0 && !previous.IsBelow(widened) {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
@@ -188,7 +187,7 @@ func (service *Service) advanceErasure() {
 				transaction.editNode(id).AbsenceWatermark = 0
 			}
 		}
-		transaction.setWatermarks(raiseWatermarks(previous, limited), removedBounds)
+		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, widened))
 	}, func(*directorypb.ServiceResponse) {})
 }
 

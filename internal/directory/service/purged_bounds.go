@@ -16,20 +16,16 @@ func getLastBoundTarget(cluster *directorypb.ClusterRecord) uint64 {
 	return slices.Max(append([]uint64{cluster.GetBoundsErasedThrough()}, cluster.GetBoundErasureTargets()...))
 }
 
+// observeBoundErasure adds a target for the node's request, unless one covers it.
 func (service *Service) observeBoundErasure(report *directorypb.Report) {
 	service.nodes[identity.NodeID(report.Summary.NodeId)].boundsErasedThrough = report.BoundsErasedThrough
-	service.requestBoundErasure(report.RequestedBoundErasure)
-}
-
-// requestBoundErasure adds a target for requested, unless one covers it.
-func (service *Service) requestBoundErasure(requested uint64) {
-	if requested <= getLastBoundTarget(service.catalog.GetCluster()) {
+	if report.RequestedBoundErasure <= getLastBoundTarget(service.catalog.GetCluster()) {
 		return
 	}
 	// The row of a record has a later timestamp than its sequence.
 	service.options.Store.ReadState(identity.DirectoryShardID, nil, func(state *shard.State, failure *pb.Error) {
 		if failure == nil && service.isServing() {
-			service.addBoundTarget(requested, max(requested, uint64(state.HighestTimestamp)))
+			service.addBoundTarget(report.RequestedBoundErasure, max(report.RequestedBoundErasure, uint64(state.HighestTimestamp)))
 		}
 	})
 }
@@ -46,9 +42,6 @@ func (service *Service) addBoundTarget(requested, target uint64) {
 
 // advanceBoundErasure removes the targets that every node has reached.
 func (service *Service) advanceBoundErasure() {
-	if limits := service.catalog.GetCluster().GetWatermarkLimits(); len(limits) > 0 {
-		service.requestBoundErasure(limits[len(limits)-1].Sequence)
-	}
 	targets := service.catalog.GetCluster().GetBoundErasureTargets()
 	if len(targets) == 0 {
 		return
@@ -70,6 +63,5 @@ func (service *Service) advanceBoundErasure() {
 		cluster := transaction.editCluster()
 		cluster.BoundsErasedThrough = max(cluster.BoundsErasedThrough, reached)
 		cluster.BoundErasureTargets = slices.DeleteFunc(cluster.BoundErasureTargets, func(target uint64) bool { return target <= reached })
-		cluster.WatermarkLimits = slices.DeleteFunc(cluster.WatermarkLimits, func(limit *directorypb.WatermarkLimit) bool { return limit.Sequence <= reached })
 	})
 }
