@@ -1,18 +1,21 @@
 # A purged bound stays in the stored watermarks
 
-State: fixed
+State: partly fixed
 
-**Found by:** a model tester of deletions.
+**Found by:** a model tester of deletions, and later by a search of the disks under random faults.
 
-**How it showed:** In 4 of 86 trials with a hold beside a purged bound, the directory's tables had the key after `erased`.
+**How it showed:** In 4 of 86 trials with a hold beside a purged bound, the directory's tables had the key after `erased`. Later, adjacent bounds were deleted at different
+times and became overdue. At `erased`, the nodes' files had each key up to 51 times, in `fleet/cluster` and its replaced versions.
 
-**Cause:** A shard that lags ends a span of the watermarks at its bound, and each partial mark kept those spans for as long as receipts.
+**Cause:** A shard that lags ends a span of the watermarks at its bound. Each partial mark kept those spans for as long as receipts. The cluster record never lowers a
+watermark, so it kept a step at a merged bound until the write that reported the deletion as erased.
 
-**Fix:** A partial mark is written only while a hold exists, and its spans are widened to the bounds of holds. What is left: the marks of earlier releases stay until
-they expire. And by reading, if the watermarks on the two sides of a bound still differ at its merge, `fleet/cluster` has the key until the purge is erased, and its
-replaced versions for up to one more erasure deadline. Lowering one side would return erased purges to `committed`.
+**Fix:** A partial mark is written only while a hold exists, and its spans are widened to the bounds of holds. The step in the cluster record remains.
 
-**Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`. Five
-attempts with a lagging node did not show the key in `fleet/cluster`.
+An attempt removed it. A marked bound merged only once its two sides were equal, and a step that a round added meanwhile held the shard until the replaced records were erased.
+No file then had a key in 2,000 seeds. But overdue bounds went one after the other, each in a system history, and three seeds missed their progress timeout, so it was undone.
+Lowering one side would return erased purges to `committed`.
+
+**Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`, and `TestOverdueBoundsLeaveTheStoredWatermarks`, which is expected to fail.
 
 **Cost:** Receipts expire later while a shard between the same bounds of holds lags. Not measured.
