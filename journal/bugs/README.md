@@ -509,7 +509,7 @@
 | [A successor's nodes use the default purge limits until its directory has served](successor-ignores-limits.md) | fixed |
 | [A predecessor's later files returned rows that its successor had purged](successor-purge-precedes-backup.md) | fixed |
 | [After a recovery, nodes refuse counters, timestamp keys and feeds as invalid](successor-refuses-counters.md) | fixed |
-| [A system shard's bound outlives the receipt that it names](system-bound-outlives-receipt.md) | open |
+| [A system shard's bound outlives the receipt that it names](system-bound-outlives-receipt.md) | fixed |
 | [A take-over never fenced a writer that appended faster than it read](take-over-livelock.md) | fixed |
 | [A take-over shortened a legal hold for all later restores](take-over-shortens-legal-hold.md) | fixed |
 | [After a take-over, a restore returned the history that had been rolled back](take-over-unprotected-writes.md) | fixed |
@@ -546,7 +546,7 @@
 | [The key of a row that a point delete removed stays a bound](known-bound-after-point-delete.md) | fixed |
 | [A purged key stays a bound if the span gets a newer row](known-bound-in-busy-span.md) | fixed |
 | [The receipts of a retention policy keep the key of a removed row](known-bound-in-policy-receipt.md) | open |
-| [A purged bound stays in the stored watermarks](known-bound-in-watermarks.md) | fixed |
+| [A purged bound stays in the stored watermarks](known-bound-in-watermarks.md) | partly fixed |
 | [A neighbor's load job lets a purge be erased before its bound](known-bound-under-job.md) | fixed |
 | [A recovery from damaged disks loses a legal hold and a revocation](known-recovery-loses-hold-and-revocation.md) | partly fixed |
 | [A receipt says `erased` while a stopped leader's log holds the value, in a write that no follower got](known-unreplicated-write.md) | fixed |
@@ -575,7 +575,7 @@
 | [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
 | [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | fixed |
 | [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | open |
-| [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | open |
+| [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | fixed |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
 | [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | fixed |
@@ -589,7 +589,7 @@
 | [A batch with other values got `Already run` after an undo](undone-purge-hides-other-values.md) | fixed |
 | [Until `recover finish`, purged rows are readable without `read-held`](unfinished-recovery-skips-read-held.md) | fixed |
 | [A policy removes young rows if all nodes restart with stepped clocks before the clock history is first stored](first-policy-precedes-clock-history.md) | fixed |
-| [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | open |
+| [A hold that keeps none of a purge's rows can keep its receipt from being erased](later-hold-blocks-bound-erasure.md) | fixed |
 | [Rows outlived their policy without an alert after a step of the clocks or an outage](late-retention-raises-no-alert.md) | fixed |
 | [One machine's reboot during a stop of all nodes delayed retention](leader-reboot-delays-retention.md) | fixed |
 | [A step backwards of most clocks around one node delays retention and the backups' expiry everywhere](local-clock-step-delays-all-retention.md) | partly fixed |
@@ -605,3 +605,9 @@
 | [A latest read fails with BELOW_GC_THRESHOLD after a long stall](latest-read-below-gc-threshold.md) | fixed |
 | [A node without the restore's record did not pause the retention policies](retention-precedes-restore-record.md) | fixed |
 | [A take-over did not count a cluster that was still restoring as a running writer](take-over-ignores-restoring-writer.md) | fixed |
+| [The merge of a deleted bound copies the rows of a later purge](bound-merge-copies-purged-rows.md) | fixed |
+| [The merge of a purged bound moves new rows to fewer voters](bound-merge-lowers-voter-count.md) | fixed |
+| [A follower's report marks a kept bound again, and stalls erasure](follower-marks-kept-bound-again.md) | fixed |
+| [The end bound of a load job or hold keeps a deleted prefix](job-end-bound-keeps-prefix.md) | fixed |
+| [A long move delays the erasure of two shards](move-keeps-bound-marked.md) | fixed |
+| [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | open |
