@@ -40,8 +40,7 @@ const (
 	RequestSamples Gate = 3
 	// BoundPrefixes makes every deletion of a key that begins with a shard's start key mark that bound.
 	BoundPrefixes Gate = 4
-	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it, and
-	// keeps that watermark from rising while the directory's replaced records have the bound.
+	// BoundWatermarks keeps the record of a removed shard bound until the cluster's erasure watermark has passed it.
 	BoundWatermarks Gate = 5
 	// SystemBounds applies BoundPrefixes and RemovedBounds to the system shards.
 	SystemBounds Gate = 5
@@ -98,8 +97,7 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.RemovedBound.is_recorded":     BoundPrefixes,
 	"tidemark.shard.v1.MergeStep.KIND_MARK_BOUNDARY": BoundPrefixes,
 
-	"tidemark.shard.v1.AdvanceGC.erased_through":           BoundWatermarks,
-	"tidemark.directory.v1.ClusterRecord.watermark_limits": BoundWatermarks,
+	"tidemark.shard.v1.AdvanceGC.erased_through": BoundWatermarks,
 
 	"tidemark.v1.Mutation.computation":          ExtendedWrites,
 	"tidemark.v1.WriteRequest.preconditions":    ExtendedWrites,
