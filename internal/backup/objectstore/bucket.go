@@ -35,7 +35,7 @@ type bucketStore struct {
 	client         *minio.Core
 	transport      *http.Transport
 	bucket, prefix string
-	// stallTimeouts has, for each attempt of a call, the time without a transferred byte after which it is abandoned.
+	// stallTimeouts has, for each attempt of a call, the time without a transferred byte after which the next one starts.
 	stallTimeouts []time.Duration
 	// hasVersionID is set if the response to the last write had a version ID.
 	hasVersionID atomic.Bool
@@ -79,21 +79,20 @@ func convertError(operation, name string, err error) error {
 	return fmt.Errorf("%s %s: %w", operation, name, err)
 }
 
-func (store *bucketStore) ReadFile(name string, offset, byteCount int64) (data []byte, _ error) {
+func (store *bucketStore) ReadFile(name string, offset, byteCount int64) ([]byte, error) {
 	var options minio.GetObjectOptions
 	err := options.SetRange(offset, offset+byteCount-1)
 	if err != nil {
 		return nil, err
 	}
-	err = store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+	data, err := runAttempts(store, transferTimeout, store.stallTimeouts, func(ctx context.Context) ([]byte, error) {
 		body, info, _, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), options)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
 		_, err = io.Copy(buffer, body)
-		data = buffer.Bytes()
-		return errors.Join(err, body.Close())
+		return buffer.Bytes(), errors.Join(err, body.Close())
 	})
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil
@@ -115,11 +114,10 @@ func (store *bucketStore) CreateFile(name string, data []byte) error {
 }
 
 // readCallID returns that of the CreateFile which has stored name, or "" if it cannot be read.
-func (store *bucketStore) readCallID(name string) (callID string) {
-	_ = store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+func (store *bucketStore) readCallID(name string) string {
+	callID, _ := runAttempts(store, transferTimeout, store.stallTimeouts, func(ctx context.Context) (string, error) {
 		info, err := store.client.StatObject(ctx, store.bucket, path.Join(store.prefix, name), minio.StatObjectOptions{})
-		callID = info.UserMetadata[callIDMetadata]
-		return err
+		return info.UserMetadata[callIDMetadata], err
 	})
 	return callID
 }
@@ -130,19 +128,18 @@ func (store *bucketStore) ReplaceFile(name string, data []byte) error {
 }
 
 func (store *bucketStore) putObject(name string, data []byte, options minio.PutObjectOptions, stallTimeouts []time.Duration,
-) (attemptCount int, err error) {
+) (attemptCount int64, _ error) {
 	hash, key := sha256.Sum256(data), path.Join(store.prefix, name)
 	options.DisableContentSha256 = true // One hash of the whole body replaces those of its chunks.
-	err = store.runAttempts(transferTimeout, stallTimeouts, func(ctx context.Context) error {
-		attemptCount++
-		info, err := store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]),
-			options)
-		if err == nil {
-			store.hasVersionID.Store(info.VersionID != "" && info.VersionID != "null")
-		}
-		return err
+	var startedCount atomic.Int64
+	info, err := runAttempts(store, transferTimeout, stallTimeouts, func(ctx context.Context) (minio.UploadInfo, error) {
+		startedCount.Add(1)
+		return store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]), options)
 	})
-	return attemptCount, convertError("write", name, err)
+	if err == nil {
+		store.hasVersionID.Store(info.VersionID != "" && info.VersionID != "null")
+	}
+	return startedCount.Load(), convertError("write", name, err)
 }
 
 // CheckVersioning asks the server only after a version ID, which some servers return for every bucket. The credentials may not
@@ -151,27 +148,27 @@ func (store *bucketStore) CheckVersioning() error {
 	if !store.hasVersionID.Load() {
 		return nil
 	}
-	return store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
+	isEnabled, err := runAttempts(store, transferTimeout, store.stallTimeouts, func(ctx context.Context) (bool, error) {
 		configuration, err := store.client.GetBucketVersioning(ctx, store.bucket)
-		if configuration.Enabled() || minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
-			return ErrVersioned
-		} else if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
-			return nil
-		}
-		return convertError("read the versioning of", store.bucket, err)
+		return configuration.Enabled(), err
 	})
+	if isEnabled || minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+		return ErrVersioned
+	} else if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return nil
+	}
+	return convertError("read the versioning of", store.bucket, err)
 }
 
-func (store *bucketStore) ListDirectory(directory, after string, maxCount int) (names []string, _ error) {
+func (store *bucketStore) ListDirectory(directory, after string, maxCount int) ([]string, error) {
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(store.prefix, directory)+"/", "/")}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
 	}
-	err := store.runAttempts(listTimeout, store.stallTimeouts, func(ctx context.Context) error {
-		names = nil
+	names, err := runAttempts(store, listTimeout, store.stallTimeouts, func(ctx context.Context) (names []string, _ error) {
 		for object := range store.client.ListObjectsIter(ctx, store.bucket, options) {
 			if object.Err != nil {
-				return object.Err
+				return nil, object.Err
 			}
 			if object.Key != options.Prefix && path.Base(object.Key) > after {
 				names = append(names, path.Base(object.Key))
@@ -180,7 +177,7 @@ func (store *bucketStore) ListDirectory(directory, after string, maxCount int) (
 				break
 			}
 		}
-		return ctx.Err()
+		return names, ctx.Err()
 	})
 	if err != nil {
 		return nil, convertError("list", directory, err)
@@ -190,9 +187,10 @@ func (store *bucketStore) ListDirectory(directory, after string, maxCount int) (
 }
 
 func (store *bucketStore) RemoveFile(name string) error {
-	return convertError("remove", name, store.runAttempts(transferTimeout, store.stallTimeouts, func(ctx context.Context) error {
-		return store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
-	}))
+	_, err := runAttempts(store, transferTimeout, store.stallTimeouts, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
+	})
+	return convertError("remove", name, err)
 }
 
 func (store *bucketStore) RemoveDirectory(directory string) error {

@@ -6,43 +6,58 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 )
 
-// defaultStallTimeouts let a round of change files outlast two requests without a response, within the 30 s that a span may lag.
-// The last is for a server that is slow.
-var defaultStallTimeouts = []time.Duration{4 * time.Second, 10 * time.Second, time.Minute}
+// defaultStallTimeouts repeat a request without a response once within a round of change files, and then once per round.
+var defaultStallTimeouts = append([]time.Duration{4 * time.Second}, slices.Repeat([]time.Duration{8 * time.Second}, 9)...)
 
 var errStalled = errors.New("the server has neither sent nor accepted a byte")
 
 // progressKey is the key of a context's func() that restarts its stall timeout.
 type progressKey struct{}
 
-// runAttempts repeats attempt on a new connection each time that it transfers nothing for the next of stallTimeouts.
-// timeout limits each attempt as a whole.
-func (store *bucketStore) runAttempts(timeout time.Duration, stallTimeouts []time.Duration, attempt func(context.Context) error) (err error) {
+// runAttempts returns the outcome of the first attempt that finishes. It starts another on a new connection each time that none has
+// transferred a byte for the next of stallTimeouts. The earlier ones continue, because the server may only be slow.
+// timeout limits the whole call.
+func runAttempts[Result any](store *bucketStore, timeout time.Duration, stallTimeouts []time.Duration,
+	attempt func(context.Context) (Result, error),
+) (zero Result, _ error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithTimeout(store.ctx, timeout)
+	defer cancel()
+	outcomes, progress := make(chan outcome, len(stallTimeouts)), make(chan struct{}, 1)
+	ctx = context.WithValue(ctx, progressKey{}, func() {
+		select {
+		case progress <- struct{}{}:
+		default:
+		}
+	})
 	for _, stallTimeout := range stallTimeouts {
-		err = runAttempt(store.ctx, timeout, stallTimeout, attempt)
-		if !errors.Is(err, errStalled) {
-			break
+		attempts.Go(func() {
+			result, err := attempt(ctx)
+			outcomes <- outcome{result, err}
+		})
+		for timer, isStalled := time.NewTimer(stallTimeout), false; !isStalled; {
+			select {
+			case first := <-outcomes:
+				return first.result, first.err
+			case <-progress:
+				timer.Reset(stallTimeout)
+			case <-timer.C:
+				isStalled = true
+			}
 		}
 		store.transport.CloseIdleConnections() // They may lead to the same failed server.
 	}
-	return err
-}
-
-func runAttempt(ctx context.Context, timeout, stallTimeout time.Duration, attempt func(context.Context) error) error {
-	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
-	defer cancelTimeout()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	defer timer.Stop()
-	err := attempt(context.WithValue(ctx, progressKey{}, func() { timer.Reset(stallTimeout) }))
-	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
-		return fmt.Errorf("%w for %v", errStalled, stallTimeout)
-	}
-	return err
+	return zero, fmt.Errorf("%w for %v, in each of %d attempts", errStalled, slices.Min(stallTimeouts), len(stallTimeouts))
 }
 
 // progressTransport reports each transferred part of a request or response to the request's context.
