@@ -137,11 +137,17 @@ func (upload *changeUpload) writeFile(opened *repository.Repository, last *repos
 		name.Stream, name.Sequence = repository.MakeChangeStream(timestamp, uint64(writer.ClusterID), writer.Random.Uint64()), 1
 	}
 	*last = repository.FileName{} // A failed upload may still create its file.
-	if err := upload.task.runBlocking(func() error { return opened.WriteDataFile(name, file.FileBuilder) }); err != nil {
+	kind := catchUpChangeWrite
+	if last == &writer.lastLiveFile {
+		kind = liveChangeWrite
+	}
+	finishWrite := writer.trackWrite(kind)
+	err := upload.task.runBlocking(func() error { return opened.WriteDataFile(name, file.FileBuilder) })
+	finishWrite(err)
+	if err != nil {
 		return addURL(writer.target.Status.Repository.Url, err)
 	}
 	*last = name
-	writer.recordWrite()
 	writer.announceProgress(upload.written[firstIndex:])
 	return nil
 }

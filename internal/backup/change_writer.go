@@ -125,15 +125,34 @@ func (service *Service) getRecoveryTimestamp() hlc.Timestamp {
 	return hlc.Timestamp(service.Directory.GetRecoveries().GetLastPlan().GetStartTimestamp())
 }
 
-// runRounds starts at the same times on all nodes, so that the spans are covered equally far.
+// runRounds starts at the same times on all nodes, so that the spans are covered equally far. It does not wait for the next of
+// those times if a round has outlasted it, or the node has begun to lead a shard that has missed one.
 func (writer *changeWriter) runRounds(task *task) {
 	for writer.isCurrent() {
+		interval, leaders := writer.getInterval(), writer.listLedShards()
+		margin := interval / 8 // A round that the clocks' drift has started early stands for the next time.
+		phase := time.Duration(writer.Clock.GetPhysicalTime().Add(margin)%hlc.Timestamp(interval)) - margin
+		nextTime := writer.Loop.GetMonotonicTime() + interval - phase
 		if writer.Clock.HasReference() {
 			writer.reportError(writer.runRound(task))
 		}
-		interval := writer.getInterval()
-		task.sleep(interval - time.Duration(writer.Clock.GetPhysicalTime()%hlc.Timestamp(interval)))
+		for writer.Loop.GetMonotonicTime() < nextTime && !writer.hasNewLateShard(leaders) {
+			task.sleep(min(nextTime-writer.Loop.GetMonotonicTime(), writer.Tuning.LedgerInterval/2))
+		}
 	}
+}
+
+// hasNewLateShard reports whether the node leads a shard outside previous whose change files have missed a round.
+func (writer *changeWriter) hasNewLateShard(previous []*replica.Replica) bool {
+	isPrevious := make(map[*replica.Replica]bool, len(previous))
+	for _, leader := range previous {
+		isPrevious[leader] = true
+	}
+	lateTimestamp := writer.Clock.GetPhysicalTime().Add(-writer.getInterval() - writer.Tuning.LedgerInterval)
+	return slices.ContainsFunc(writer.listLedShards(), func(leader *replica.Replica) bool {
+		return !isPrevious[leader] && slices.ContainsFunc(writer.progress.listParts(leader.GetState().Descriptor.GetKeySpan()),
+			func(part watermark.Span) bool { return part.Timestamp < lateTimestamp })
+	})
 }
 
 func (writer *changeWriter) reportError(err error) {

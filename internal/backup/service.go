@@ -293,13 +293,15 @@ func (task *task) loadLedger(url string, repositoryID uint64) (ledger *repositor
 
 // appendSegment returns the ledger's error unconverted, so that it can match repository.ErrConflict.
 func (task *task) appendSegment(ledger *repository.Ledger, segment *backuppb.Segment) (err error) {
-	nonce := task.Random.Uint64()
+	nonce, finishWrite := task.Random.Uint64(), task.trackWrite(ledgerWrite)
 	_ = task.runBlocking(func() error {
 		err = ledger.AppendSegment(segment, nonce, task.Tuning.CheckpointInterval)
 		return nil
 	})
-	if err == nil {
-		task.recordWrite()
+	if errors.Is(err, repository.ErrConflict) { // The repository has answered.
+		finishWrite(nil)
+	} else {
+		finishWrite(err)
 	}
 	return err
 }

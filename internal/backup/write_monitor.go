@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/rpc"
 )
 
@@ -31,8 +33,9 @@ var (
 // writeMonitor is what a node knows about its own and its peers' writes to the repository.
 type writeMonitor struct {
 	isRunning bool
-	// progressTime is the last monotonic time at which the node wrote a file, or had none to write.
-	progressTime time.Duration
+	// progressTime is the last monotonic time at which the node wrote a file, and idleTime that at which it had none to write.
+	progressTime, idleTime time.Duration
+	attempts               [writeKindCount]writeAttempts
 	// probe is the node's last probe, or nil.
 	probe *writeProbe
 	// peerOffset is the index of the first peer to ask.
@@ -65,12 +68,18 @@ func (task *task) monitorWrites() {
 	task.recordWrite()
 	for isRestricted := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
 		var failure error
-		switch hasWork := task.Directory.IsLeader() || task.changeWriter != nil && len(task.listLedShards()) > 0; {
-		case task.attachment.Status.IsFenced || task.IsRestoring() || !hasWork && !isRestricted:
+		if !task.Directory.IsLeader() && (task.changeWriter == nil || len(task.listLedShards()) == 0) {
+			monitor.idleTime = task.Loop.GetMonotonicTime()
+		}
+		if task.attachment.Status.IsFenced || task.IsRestoring() {
 			task.recordWrite()
-		case !isRestricted && task.Loop.GetMonotonicTime()-monitor.progressTime < overdueIntervalCount*task.Tuning.LedgerInterval:
-		case task.canPeerWrite(): // The peers come first, so that the end of an outage restricts no node.
-			failure = task.probeWrite(0)
+		} else if isRestricted || task.needsProbe() {
+			canPeerWrite := task.canPeerWrite() // The peers come first, so that the end of an outage restricts no node.
+			err := task.probeWrite(0)
+			task.compareWithProbe(err)
+			if canPeerWrite {
+				failure = cmp.Or(err, task.getAttemptFailure())
+			}
 		}
 		if failure != nil && !isRestricted {
 			task.Logger.Warn("this node cannot write to the backup repository, and hands over its leaderships", "error", failure)
@@ -83,6 +92,22 @@ func (task *task) monitorWrites() {
 	}
 	task.Liveness.SetNoRepository(false)
 	monitor.isRunning = false
+}
+
+// needsProbe reports whether a write is overdue. While a peer is restricted, that includes a node without a leadership: it may
+// have the same fault, and must not be the peer's successor then.
+func (service *Service) needsProbe() bool {
+	monitor := &service.writeMonitor
+	for kind := range writeKindCount {
+		if service.isOverdue(&monitor.attempts[kind]) {
+			return true
+		}
+	}
+	overdueTime := service.Loop.GetMonotonicTime() - overdueIntervalCount*service.Tuning.LedgerInterval
+	isRestricted := func(node identity.NodeID) bool {
+		return service.Liveness.IsLive(node) && service.Liveness.GetRestrictions(node)&liveness.RestrictionNoRepository != 0
+	}
+	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), isRestricted))
 }
 
 // probeWrite returns the result of a write to the attached repository that began at most maxAge before the call.
@@ -152,7 +177,7 @@ func (service *Service) handleWriteProbe(_ identity.NodeID, request *backuppb.Wo
 		if request.RepositoryId != task.attachment.GetRepositoryId() {
 			respond(&backuppb.WorkResponse{Error: pb.NewInvalidError("the repository %x is not attached", request.RepositoryId)})
 		} else {
-			respond(&backuppb.WorkResponse{Error: convertError(task.probeWrite(task.Tuning.LedgerInterval))})
+			respond(&backuppb.WorkResponse{Error: convertError(cmp.Or(task.probeWrite(task.Tuning.LedgerInterval), task.getAttemptFailure()))})
 		}
 	})
 }

@@ -23,6 +23,7 @@ const (
 	segmentDirectory, checkpointDirectory, receiptDirectory = "segments", "checkpoints", "receipts"
 
 	sequenceDigitCount = 10
+	probePaddingBytes  = 64 << 10
 )
 
 // ErrInvalid matches the errors about a missing, corrupt or foreign file, which no retry repairs.
@@ -96,10 +97,14 @@ func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, 
 	return repository, err
 }
 
-// ProbeWrite stores and removes a file of the given node. A file that remains is harmless, and the next call replaces it.
+// ProbeWrite stores and removes a file of the given node. It lies among the change files, and needs many packets as they do.
+// A file that remains is harmless, and the next call replaces it.
 func (repository *Repository) ProbeWrite(nodeID uint32) error {
-	name := fmt.Sprintf("%s-%d", probeName, nodeID)
-	err := repository.writeMessage(name, repository.marker, repository.store.ReplaceFile)
+	name := fmt.Sprintf("%s/%s-%d", changeDirectory, probeName, nodeID)
+	data, err := encodeFile(repository.GetID(), name, repository.marker, make([]byte, probePaddingBytes))
+	if err == nil {
+		err = repository.store.ReplaceFile(name, data)
+	}
 	if err == nil {
 		_ = repository.store.RemoveFile(name)
 	}
