@@ -37,6 +37,7 @@ type basePlanner struct {
 	// survey is nil before the first plan. damage is that of a change file which no base has superseded.
 	survey *baseSurvey
 	damage error
+	losses repository.LossDetector
 	hold   baseHold
 	// needsHold is set under a schedule while a requested base is written as without one, because change files have failed to connect it.
 	needsHold bool
@@ -48,6 +49,8 @@ func newBasePlanner(writer *ledgerWriter) *basePlanner {
 	planner := &basePlanner{writer: writer, work: writer.newDispatcher()}
 	planner.work.listCandidates, planner.work.prepareAttempt = planner.listReplicas, planner.prepareAttempt
 	planner.work.onSuccess = planner.addRun
+	// The passes of successive leaders continue each other.
+	planner.losses.PassNumber = uint64(writer.Clock.GetPhysicalTime()) / uint64(uploadIntervalCount*writer.Tuning.LedgerInterval)
 	return planner
 }
 
@@ -158,6 +161,10 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 		if err == nil && activeSince != 0 && policy.hasGap(catalog) { // A stream that catches up seems inactive.
 			damage, err = writer.ledger.AddChangeFiles(0)
 		}
+		if err == nil && activeSince == 0 {
+			err = planner.losses.RunPass(writer.ledger, status.BaseTimestamp)
+		}
+		policy.losses = planner.losses.ListLosses()
 		timestamp = max(timestamp, findNewestBase(catalog, policy.writerID))
 		if policy.every > 0 || isUnreadable || timestamp < policy.requested {
 			timestamp = latest
@@ -167,7 +174,8 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 		} else if policy.every == 0 {
 			policy.requested = 0
 		}
-		planner.survey, planner.damage = policy.surveyCatalog(catalog), nil
+		planner.survey = policy.surveyCatalog(catalog)
+		planner.damage = planner.survey.loss
 		if repository.MayLimitCoverage(damage, planner.survey.coveredThrough) {
 			planner.damage = damage
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type basePolicy struct {
 	requested uint64
 	holds     []*pb.Hold
 	now       hlc.Timestamp
+	losses    []repository.LostChanges
 	// every is the age at which a base is due, or zero without a schedule.
 	every, history, uploadTimeout time.Duration
 }
@@ -34,6 +36,8 @@ type baseSurvey struct {
 	described *pb.Repository
 	// hasRepeatedGap is set under a schedule if change files have continued neither a requested base of a span nor its replacement.
 	hasRepeatedGap bool
+	// loss is the error of a lost change file that the newest period of a span needs, or nil.
+	loss error
 }
 
 func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
@@ -49,13 +53,26 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 			period = repository.Period{}
 		}
 		survey.baseTimestamp = min(survey.baseTimestamp, period.Base.GetEndTimestamp())
-		if period.Base.GetEndTimestamp() < policy.requested || policy.every > 0 && policy.isScheduled(region, period, held.GetLowestIn(region.Span)) {
+		loss := policy.findLoss(region, period)
+		survey.loss = cmp.Or(survey.loss, loss)
+		if period.Base.GetEndTimestamp() < policy.requested ||
+			policy.every > 0 && (loss != nil || policy.isScheduled(region, period, held.GetLowestIn(region.Span))) {
 			survey.dueSpans = append(survey.dueSpans, region.Span)
 			survey.hasRepeatedGap = survey.hasRepeatedGap || policy.every > 0 && policy.isRepeatedGap(region, period)
 		}
 	}
 	survey.dueSpans = keyspan.Merge(survey.dueSpans)
 	return survey
+}
+
+// findLoss returns the error of a lost change file that follows the base of period, or nil.
+func (policy *basePolicy) findLoss(region *repository.Region, period repository.Period) error {
+	for _, lost := range policy.losses {
+		if lost.EndTimestamp > period.Base.GetEndTimestamp() && lost.Span.Overlaps(region.Span) {
+			return lost.Err
+		}
+	}
+	return nil
 }
 
 // isScheduled reports whether the base of period, the region's newest, is old, lacks held history, or cannot be continued.
