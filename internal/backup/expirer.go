@@ -171,15 +171,15 @@ func (expirer *expirer) removeFilesWithoutAppend(service *Service, target *backu
 	service.startTask(func(task *task) { expirer.finishPass(task, task.removeExpiredFiles(target)) })
 }
 
-// removeExpiredFiles reads the time first, so it removes only what had expired while this cluster was still the writer.
+// removeExpiredFiles reads the time first, so it removes only what had expired while this cluster or a predecessor was still the writer.
 func (task *task) removeExpiredFiles(target *backuppb.Attachment) error {
 	now := task.getExpiryTime()
-	if err := task.syncSetting(attachmentSetting); err != nil || task.attachment.GetId() != target.Id {
+	if err := task.syncSetting(attachmentSetting); err != nil || task.attachment.GetId() != target.Id || task.IsSettingsMergePending() {
 		return err
 	}
 	listing := &fileListing{cutoff: now.getCutoff(task.getKeep())}
 	ledger, err := task.loadLedger(target.Status.Repository.Url, target.RepositoryId)
-	if err != nil || ledger.State.Summary.WriterClusterId != uint64(task.ClusterID) {
+	if err != nil || !task.ownsLedger(ledger) {
 		return err
 	}
 	return task.runBlocking(func() error {

@@ -77,6 +77,7 @@ func (writer *ledgerWriter) openLedger() error {
 	if plans := writer.listPlansSince(ledger.State.Summary.WriterClusterId); len(plans) > 0 {
 		err = writer.succeedWriter(ledger, writer.getURL(), plans)
 		if err != nil {
+			writer.fallbackExpirer.removeFilesWithoutAppend(writer.Service, writer.target)
 			return err
 		}
 	}
@@ -97,10 +98,7 @@ func (writer *ledgerWriter) runRound() error {
 	if listing != nil {
 		writer.addExpiries(segment, listing)
 	}
-	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog)
-	if len(segment.Expiries) > 0 { // They may remove a stream.
-		segment.Summary.ChangeSequenceSum = 0
-	}
+	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog, segment.Expiries...)
 	isIdle := segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT() && listing == nil &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now := writer.Loop.GetMonotonicTime()

@@ -35,9 +35,16 @@ func (task *task) loadSource(url string, repositoryID uint64) (*source, error) {
 	}))
 }
 
-func sumChangeSequences(catalog *backuppb.Catalog) (sum uint64) {
+// sumChangeSequences omits the streams that expiries remove.
+func sumChangeSequences(catalog *backuppb.Catalog, expiries ...*backuppb.StreamExpiry) (sum uint64) {
+	expiredSequences := map[string]uint64{}
+	for _, expiry := range expiries {
+		expiredSequences[expiry.Stream] = expiry.Sequence
+	}
 	for _, stream := range catalog.ChangeStreams {
-		sum += stream.LastSequence
+		if stream.LastSequence > expiredSequences[stream.Name] {
+			sum += stream.LastSequence
+		}
 	}
 	return sum
 }

@@ -158,21 +158,34 @@ func (task *task) mergeSettingsOnce(ledger *repository.Ledger) error {
 	if err := task.mergeSettings(ledger); err != nil {
 		return err
 	}
-	return updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
-		if attachment.Id == id {
-			attachment.MergedSettingsClusterId = uint64(task.ClusterID)
+	var keepSeconds uint64
+	if task.mayPrecedeLedger(ledger) { // Either can have the later value, and the longer one deletes nothing.
+		keepSeconds = ledger.State.Summary.Schedule.GetKeepSeconds()
+	}
+	err = updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
+		if attachment.Id == id && attachment.MergedSettingsClusterId != uint64(task.ClusterID) {
+			schedule := attachment.Status.Repository.Schedule
+			attachment.MergedSettingsClusterId, schedule.KeepSeconds = uint64(task.ClusterID), max(schedule.KeepSeconds, keepSeconds)
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return task.syncSetting(attachmentSetting)
+}
+
+// mayPrecedeLedger reports whether the directory can lack a setting of ledger. It stores each of these sequences after that
+// segment's settings were read from it.
+func (service *Service) mayPrecedeLedger(ledger *repository.Ledger) bool {
+	return max(service.attachment.GetSequence(), service.attachment.GetAppendSequence()) < ledger.State.Sequence
 }
 
 // mergeSettings repairs a directory that may be older than ledger. Either can have the later change, so a hold of either stays,
 // and a permission needs both.
 func (task *task) mergeSettings(ledger *repository.Ledger) (err error) {
 	settings := ledger.State.Settings
-	// The directory stores each of these sequences after that segment's settings were read from it.
-	isCurrent := max(task.attachment.GetSequence(), task.attachment.GetAppendSequence()) >= ledger.State.Sequence
-	if isCurrent || settings == nil {
+	if !task.mayPrecedeLedger(ledger) || settings == nil {
 		return nil
 	}
 	recorded := new(pb.RoleList)
