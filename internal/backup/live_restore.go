@@ -100,7 +100,12 @@ func (live *liveRestore) planFirstPage() (err error) {
 	if err == nil && len(selected.UndonePurges) > 0 && selected.Timestamp == 0 && live.source.State.Summary.Schedule.GetEverySeconds() > 0 {
 		err = live.runBlocking(func() (err error) {
 			selected.Timestamp, err = live.source.findTimestampBefore(selected.UndonePurges, selected.Span.GetKeySpan())
-			return err
+			if err != nil {
+				return err
+			} else if failure := live.source.CheckWriterHistory(selected.Span.GetKeySpan(), selected.Timestamp); failure != nil {
+				return addURL(selected.Url, failure)
+			}
+			return nil
 		})
 		if err == nil {
 			err = live.waitForChangeFiles()
@@ -116,12 +121,11 @@ func (live *liveRestore) planFirstPage() (err error) {
 func (live *liveRestore) waitForChangeFiles() error {
 	selected, deadline := live.selected, live.Loop.GetMonotonicTime()+repository.MaxLag
 	for {
-		var ends []*pb.StaleSpan
+		var isBehind bool
 		err := live.runBlocking(func() error {
-			ends = repository.ComputeCoverage(live.source.State.Catalog, selected.Span.GetKeySpan()).Ends
+			isBehind = repository.IsCoveragePending(live.source.State.Catalog, selected.Span.GetKeySpan(), selected.Timestamp)
 			return nil
 		})
-		isBehind := slices.ContainsFunc(ends, func(end *pb.StaleSpan) bool { return end.Timestamp != 0 && end.Timestamp < selected.Timestamp })
 		switch isLate := live.Loop.GetMonotonicTime() >= deadline; {
 		case err != nil || !isBehind || isLate && (selected.AllowStale || live.source.damage != nil):
 			return err

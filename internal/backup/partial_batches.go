@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 )
@@ -16,12 +17,12 @@ import (
 const maxListedBatchCount = 100
 
 // listPartialBatches blocks. It sets the partial batches of restore, whose source has its timestamp and no names.
-func (source *source) listPartialBatches(restore *pb.Restore) error {
-	selected := restore.Source
+func (source *source) listPartialBatches(restore *pb.Restore, plan *repository.Plan) error {
+	exact := &pb.Restore{Source: restore.Source, StaleSpans: plan.StaleSpans} // Those of restore are limited.
 	var purgeIDs []string
-	err := source.VisitReceipts(selected.Timestamp, func(next *backuppb.LedgerReceipt) {
+	err := source.VisitReceipts(exact.GetLowestTimestamp(), func(next *backuppb.LedgerReceipt) {
 		purge := next.Receipt.ToPurge()
-		if mayHavePuts(next) && purge.OverlapsSpan(selected.Span.GetKeySpan()) && !slices.Contains(selected.UndonePurges, purge.Id) {
+		if mayHavePuts(next) && isLaterPurge(exact, purge) && !slices.Contains(restore.Source.UndonePurges, purge.Id) {
 			purgeIDs = append(purgeIDs, purge.Id)
 		}
 	})

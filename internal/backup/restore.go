@@ -102,8 +102,7 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 		if err != nil {
 			return err
 		}
-		return runInOrder(func() error { return source.resolveClusterUndo(record.Restore) },
-			func() error { return source.listPartialBatches(record.Restore) })
+		return source.listPartialBatches(record.Restore, plan)
 	})
 	if err != nil {
 		return nil, err
@@ -304,7 +303,7 @@ func (step *restoreStep) fixLedger() error {
 	describeLedger := func() error { // It may have grown since the plan.
 		return step.runBlocking(func() error {
 			step.source.describeShortenedHolds(listed, plan)
-			return step.source.listPartialBatches(listed)
+			return step.source.listPartialBatches(listed, plan)
 		})
 	}
 	if err == nil {

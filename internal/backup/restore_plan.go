@@ -20,6 +20,7 @@ import (
 const maxListedHoldCount = 20
 
 // planClusterRestore blocks. It is planRestore for a restore that also copies the ledger's rules and settings.
+// It has every refusal that depends on the repository alone, because a verification relies on it.
 func (source *source) planClusterRestore(selected *pb.RestoreSource) (*pb.Restore, *repository.Plan, error) {
 	restore, plan, err := source.planRestore(selected)
 	if err != nil {
@@ -31,7 +32,7 @@ func (source *source) planClusterRestore(selected *pb.RestoreSource) (*pb.Restor
 			"and roles of that time; choose a time with --at, or use --allow-stale", source.url, plan.Timestamp, completeThrough)
 	}
 	source.describeShortenedHolds(restore, plan)
-	return restore, plan, nil
+	return restore, plan, source.resolveClusterUndo(restore)
 }
 
 // listShortenedHolds returns the legal holds whose first history in span the bases of plan lack, before and after a restore.

@@ -106,7 +106,8 @@ func (attempt *attempt) readEarlierReceipts() {
 func (attempt *attempt) readReceipts(after, through hlc.Timestamp, selectCutoff func(*shard.KeyHistory) *hlc.Timestamp, next func()) {
 	options := &attempt.service.options
 	if !options.HasPredecessor {
-		through = min(through, attempt.threshold)
+		// A hold keeps the threshold below a restore, which has copied no tombstones of undone and given-up purges.
+		through = min(through, max(attempt.threshold, hlc.Timestamp(attempt.state.Restore.GetTimestamp())))
 	}
 	if through <= after {
 		next()

@@ -52,6 +52,23 @@ func (coverage Coverage) ListStaleSpans() []*pb.StaleSpan {
 	return slices.DeleteFunc(slices.Clone(coverage.Ends), func(end *pb.StaleSpan) bool { return end.Timestamp+uint64(MaxLag) >= coverage.Highest })
 }
 
+// IsCoveragePending reports whether a part of span is covered before timestamp but not at it, and the next change files may cover it.
+// A later base covers no earlier time. A gap counts as final once the part's change files are over MaxLag beyond timestamp.
+func IsCoveragePending(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64) bool {
+	for region := range ListRegions(catalog, span) {
+		var end uint64
+		for _, period := range region.Periods {
+			if period.StartTimestamp <= timestamp {
+				end = max(end, period.EndTimestamp)
+			}
+		}
+		if end != 0 && end < timestamp && region.GetChangeEnd() <= timestamp+uint64(MaxLag) {
+			return true
+		}
+	}
+	return false
+}
+
 func appendStaleSpan(spans []*pb.StaleSpan, span keyspan.Span, timestamp uint64) []*pb.StaleSpan {
 	if last := len(spans) - 1; last >= 0 && spans[last].Timestamp == timestamp && bytes.Equal(spans[last].Span.End, span.Start) {
 		spans, span.Start = spans[:last], spans[last].Span.Start

@@ -3,6 +3,7 @@ package repository
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -136,6 +137,50 @@ func (ledger *Ledger) CheckDefaultPlan(plan *Plan, allowsStale bool) *pb.Error {
 	}
 	return pb.NewInvalidError("cluster %d has taken the repository over, but has no base of some keys, and the backups of cluster %d end at %s; "+
 		"choose a time with --at%s", servingID, plan.WriterID, formatTimestamp(plan.Timestamp), advice)
+}
+
+// CheckWriterHistory fails unless the ledger's writer has inherited or made all writes of span through timestamp.
+// A timestamp that belongs to no writer passes, because it has no plan.
+func (ledger *Ledger) CheckWriterHistory(span keyspan.Span, timestamp uint64) *pb.Error {
+	listed, writerID := listTerms(ledger.State.Catalog), ledger.State.Summary.WriterClusterId
+	if listed.findWriter(timestamp) == 0 {
+		return nil
+	}
+	inherited := listed.findInheritedTimestamp(writerID, span, timestamp)
+	if inherited == timestamp {
+		return nil
+	}
+	advice := ""
+	if inherited != 0 {
+		advice = fmt.Sprintf(", and --at %d precedes them", inherited)
+	}
+	return pb.NewInvalidError("cluster %d has taken the repository over, and may have rolled back writes of the span before %s; "+
+		"choose a time: --at %d includes those writes%s", writerID, formatTimestamp(timestamp), timestamp, advice)
+}
+
+// findInheritedTimestamp finds, for each key of span, the newest timestamp up to limit that is in the history of writerID, and returns
+// the lowest. It is zero if the records show none.
+func (listed terms) findInheritedTimestamp(writerID uint64, span keyspan.Span, limit uint64) uint64 {
+	index := slices.IndexFunc(listed, func(next term) bool { return next.writerID == writerID })
+	if index < 0 {
+		return 0
+	} else if limit > listed[index].start {
+		return limit
+	}
+	takeOver, earlier := listed[index].takeOver, listed[:index]
+	for remaining, lowest := span, limit; ; {
+		first, kept := findFirstTime(remaining, 0, takeOver.GetRecovered().GetCommonSpans())
+		previousID := takeOver.GetPreviousWriterClusterId()
+		if restored := takeOver.GetRestored(); restored != nil {
+			first, kept = findFirstTime(remaining, restored.Timestamp, restored.StaleSpans)
+			previousID = earlier.findWriter(kept)
+		}
+		lowest = min(lowest, earlier.findInheritedTimestamp(previousID, first, min(limit, kept)))
+		if bytes.Equal(first.End, span.End) {
+			return lowest
+		}
+		remaining.Start = first.End
+	}
 }
 
 // GetLastRestoredTimestamp returns the rows_timestamp of the last take-over that has one, or zero. That writer has begun with the
