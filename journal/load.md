@@ -34,7 +34,7 @@ We removed 19 of the rules from the product, one at a time. Each failed its own 
 |---|---|---|
 | `originIsClamped` | An origin is at most the as-of time. | 12 |
 | `higherOriginReplacesRow`, `lowerOriginKeepsRow` | The highest origin wins. | 9, 9 |
-| `filterUsesTombstones`, `filterUsesReceipts` | Purges above the GC threshold come from tombstones, and the others from receipts. | 2, 23 |
+| `filterUsesTombstones`, `filterUsesReceipts` | Purges above the GC threshold and [a restore](bugs/held-load-ignores-undone-purge.md) come from tombstones, and the others from receipts. | 2, 23 |
 | `filterWaitsForReceipts`, `filterRefusesExpiredReceipts` | Those receipts must be published and unexpired. | none |
 | `filterReadsShadowedDeletes` | A point delete counts even below a newer put. | 346 |
 | `filterRefusesLostDeletes` | The delete threshold must not be above the as-of time. | 379 |
