@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/purge/requestid"
@@ -39,7 +40,7 @@ type namedWrite struct {
 	attemptCount  int
 	// expiredID is an expired or committed ID whose receipt, if it had one, was published before the last read of the name.
 	expiredID *pb.RequestId
-	// lostID is likewise the ID in a tombstone of the name.
+	// lostID is likewise the ID of a run of the name that a shard remembers.
 	lostID *pb.RequestId
 	nameState
 }
@@ -187,7 +188,8 @@ func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.Requ
 		coordinator.VerifyRetry(shardpb.CopyWrite(named.write, id, 0, result.Cutoff), result, named.respond)
 		return
 	}
-	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, named.options.Names.FindKeyCutoff, func(isFound bool, failure *pb.Error) {
+	committed := &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: result.CommitTimestamp, HasVersionIds: named.hasVersionIDs(id)}
+	coordinator.FindOtherValue(named.write.Mutations, committed, named.options.Names.FindKeyCutoff, func(isFound bool, failure *pb.Error) {
 		if isFound {
 			failure = pb.NewInvalidError(
 				"the purge name %q already belongs to a write with other spans or operations: a value differs. That write has committed "+
@@ -277,7 +279,7 @@ func (named *namedWrite) inheritClaim() {
 		inherited.KeyCutoff = named.getKeyCutoff()
 	}
 	if !named.respondIfFailed(named.checkClaimedCutoff()) {
-		named.checkNewerRows(func() { named.claimAndSend(inherited) })
+		named.checkNewerRows(named.refuseRerun, func() { named.claimAndSend(inherited) })
 	}
 }
 
@@ -302,7 +304,7 @@ func (named *namedWrite) sendWrite() {
 	if named.storesKeyCutoff() && !named.isFirstRun() {
 		write.Plan = &pb.CommitPlan{KeyCutoff: named.getKeyCutoff()}
 	}
-	named.checkNewerRows(func() { named.options.SendPurge(write, named.handleAnswer) })
+	named.checkNewerRows(named.refuseRerun, func() { named.options.SendPurge(write, named.handleAnswer) })
 }
 
 // handleAnswer continues after the write was sent.
@@ -349,7 +351,9 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 			named.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
 				previewRerun := func() {
 					if !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
-						named.checkNewerRows(func() { done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true}) })
+						named.checkNewerRows(named.refusePreview, func() {
+							done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
+						})
 					}
 				}
 				if result.GetWrite() == nil || named.isClaimGivenUp() {
