@@ -4,13 +4,16 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/tuple"
 )
 
@@ -76,7 +79,27 @@ wc -l <expected # prints 8
 tidemark purge status erase-bob --output json | jq -r .state # prints erased`)
 }
 
-// The scan of one channel fails, in a shell with its default options.
+func TestProcedureErasesAPersonFromAPurgeThatIsUndone(t *testing.T) {
+	t.Parallel()
+	erased := message{"12", "general", "bob", "1", "h1"}
+	script := func(beforeErasure, undo string) string {
+		procedure, _, _ := strings.Cut(readProcedure(t, "data-modelling.md", "Erasing one person")[0], "tidemark purge wait")
+		return listKeys + message{"12", "general", "alice", "2", "h1"}.formatPost(t) + "list_keys >expected" + erased.formatPost(t) + `
+tidemark export --tuple 12,general backup.jsonl
+tidemark delete-range --tuple 12,general --name mistake --yes
+` + beforeErasure + "\n" + procedure + undo + "\nwc -l <expected # prints 4\n"
+	}
+	runProcedure(t, nil, script("", "tidemark purge undo mistake --yes")+"list_keys | diff expected -")
+
+	keysPath := filepath.Join(t.TempDir(), "keys")
+	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"},
+		script("tidemark purge wait mistake", "tidemark import backup.jsonl --undo mistake --allow-lost-deletes")+"list_keys >"+keysPath)
+	keys, err := os.ReadFile(keysPath)
+	require.NoError(t, err)
+	assert.Len(knownbug.ExpectFailure(t, "erased-person-returns-with-undo"), strings.Fields(string(keys)), 4)
+}
+
+// The export of one channel fails, in a shell with its default options.
 func TestProcedureErasesNoPersonPartly(t *testing.T) {
 	t.Parallel()
 	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, listKeys+

@@ -1,0 +1,20 @@
+# An undo returned the messages of an erased person
+
+State: partly fixed
+
+**Found by:** a model tester of the clients and the manual.
+
+**How it showed:** A channel was purged by mistake, the manual's script erased Bob and reported success, and `purge undo` returned his two messages. No later
+run of the script found them.
+
+**Cause:** The script listed his keys from the latest author entries, which the channel's purge hid.
+
+**Fix:** It lists them from every version in the history, which is all that `purge undo` can return.
+
+An undo from an export or a backup, of a purge that had left the history before the erasure, still returns his rows: nothing in the cluster then has their keys.
+Author entries outside the channel would have them, but would keep the hashed terms of every purged message, which is why [they were
+moved](offboarding-leaves-author-entries.md). That was not built.
+
+**Test:** `TestProcedureErasesAPersonFromAPurgeThatIsUndone` in `internal/cli`. Its case of `import --undo` is expected to fail.
+
+**Cost:** The script runs an export for each channel instead of a scan. Under a legal hold it needs `read-held`.
