@@ -20,6 +20,8 @@ const (
 	minResolvedAge, maxResolvedAge = 500 * time.Millisecond, 750 * time.Millisecond
 	// A poll that may read tables and return a large page gets more time.
 	pollTimeout, catchUpTimeout = maxPollWait + 500*time.Millisecond, 10 * time.Second
+	// maxSilence is how long no voter of a shard may answer. The feed then ends, because its heartbeats keep its consumer from other nodes.
+	maxSilence = 5 * time.Second
 )
 
 // cursorSet stands for the cursors of one poll or one search for a leader.
@@ -86,7 +88,7 @@ func (feed *Feed) pollIdleCursors() {
 	}
 	for _, node := range slices.Sorted(maps.Keys(cursorsByNode)) {
 		if node == 0 {
-			feed.findRoutes(cursorsByNode[node])
+			feed.handleSilence(cursorsByNode[node])
 		} else {
 			feed.sendPoll(node, cursorsByNode[node])
 		}
@@ -113,7 +115,7 @@ func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 			switch {
 			case feed.hasEnded:
 			case err != nil:
-				feed.findRoutes(cursors)
+				feed.handleSilence(cursors)
 			case rolesFailure != nil:
 				feed.endWithFailure(rolesFailure)
 			default:
@@ -130,6 +132,11 @@ func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 
 func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.PollResponse) {
 	options, byteCount := &feed.service.options, len(response.EncodedChanges)
+	if len(feed.silenceTimes) > 0 {
+		for _, cursor := range request.Cursors {
+			delete(feed.silenceTimes, feed.service.findShardStart(cursor.Start))
+		}
+	}
 	switch {
 	case response.Error != nil:
 		feed.endWithFailure(response.Error)
@@ -155,6 +162,21 @@ func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.P
 			feed.addBufferedBytes(byteCount)
 		}
 	}
+}
+
+// handleSilence continues after no node has answered for cursors.
+func (feed *Feed) handleSilence(cursors []*feedpb.Cursor) {
+	now := feed.service.options.Loop.GetMonotonicTime()
+	for _, cursor := range cursors {
+		start := feed.service.findShardStart(cursor.Start)
+		if silenceTime, isSilent := feed.silenceTimes[start]; !isSilent {
+			feed.silenceTimes[start] = now
+		} else if now-silenceTime >= maxSilence {
+			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no voter of a shard has answered this node for %v", maxSilence))
+			return
+		}
+	}
+	feed.findRoutes(cursors)
 }
 
 // findRoutes returns each of cursors to idleCursors after a search for the leader of its shard.

@@ -53,6 +53,8 @@ type Feed struct {
 	// idleCursors are polled once the consumer has been given every change.
 	idleCursors []*feedpb.Cursor
 	heldSets    []*cursorSet
+	// silenceTimes has, by the start key of a shard, the time since which no voter has answered a poll.
+	silenceTimes map[string]time.Duration
 	// pageBytes is the size that a poll asks for. It follows the responses, so that an idle feed reserves no memory.
 	pageBytes int
 	// queue has the encoded changes that the consumer has not been given.
@@ -67,6 +69,7 @@ type Feed struct {
 func (service *Service) StartFeed(user string, request *pb.WatchRequest, consumer Consumer) *Feed {
 	feed := &Feed{
 		service: service, consumer: consumer, index: len(service.feeds), until: cmp.Or(hlc.Timestamp(request.UntilTimestamp), hlc.MaxTimestamp),
+		silenceTimes: map[string]time.Duration{},
 		scan: &pb.Request{
 			Principal: user, Scan: &pb.ScanRequest{Span: request.Span, ReadTimestamp: request.FromTimestamp, Limit: 1, KeysOnly: true},
 		},

@@ -140,10 +140,14 @@ func (service *Service) evictStalledFeeds() {
 	}
 }
 
+func (service *Service) findShardStart(key []byte) string {
+	return string(service.options.Routes.FindSegment(key).Span.Start)
+}
+
 // findLeader calls done after a backoff and a search for the leader of key, which the cursors of one shard share.
 func (service *Service) findLeader(key []byte, done func()) {
 	options := &service.options
-	start := string(options.Routes.FindSegment(key).Span.Start)
+	start := service.findShardStart(key)
 	service.leaderSearches[start] = append(service.leaderSearches[start], done)
 	if len(service.leaderSearches[start]) > 1 {
 		return

@@ -50,20 +50,41 @@ func (view *View) visitChanges(window ChangeWindow, maxBytes int, nextEntry func
 	return window
 }
 
-// listTombstones lowers window.Through if the tombstones exceed maxBytes.
+// listTombstones lowers window.Through if the tombstones exceed maxBytes. If those of the last commit double that, it also shortens window.Span.
 func (view *View) listTombstones(window *ChangeWindow, maxBytes int) (tombstones []tombstone.Tombstone) {
+	remainingBytes := maxBytes
 	for next := range view.tombstones.ListCommittedAfter(window.After) {
 		if next.Commit > window.Through {
 			break
 		}
 		if next.Span.Overlaps(window.Span) {
 			tombstones = append(tombstones, next)
-			if maxBytes -= len(next.Span.Start) + len(next.Span.End) + historyEntryBytes; maxBytes <= 0 {
+			if remainingBytes -= getChangeBytes(next); remainingBytes <= 0 {
 				window.Through = next.Commit
 			}
 		}
 	}
+	if remainingBytes < -maxBytes {
+		window.Span.End = findPageEnd(window.Span, tombstones, maxBytes)
+	}
 	return tombstones
+}
+
+func getChangeBytes(listed tombstone.Tombstone) int {
+	return len(listed.Span.Start) + len(listed.Span.End) + historyEntryBytes
+}
+
+// findPageEnd returns the end of a non-empty first part of span, in which about maxBytes of tombstones start.
+func findPageEnd(span keyspan.Span, tombstones []tombstone.Tombstone, maxBytes int) []byte {
+	byStart := slices.Clone(tombstones)
+	slices.SortFunc(byStart, func(left, right tombstone.Tombstone) int { return bytes.Compare(left.Span.Start, right.Span.Start) })
+	for _, listed := range byStart {
+		if maxBytes <= 0 && bytes.Compare(listed.Span.Start, span.Start) > 0 {
+			return bytes.Clone(listed.Span.Start)
+		}
+		maxBytes -= getChangeBytes(listed)
+	}
+	return span.End
 }
 
 // visitVersions shortens window.Span if the versions exceed maxBytes. If those of the first key do, it also lowers window.Through.

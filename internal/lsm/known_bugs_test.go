@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -169,8 +170,19 @@ func TestPageOfChangesEndsWithinOnePurgeOfManySpans(t *testing.T) {
 	const maxBytes = 4 << 10
 	shard, meter := newFixture(t), new(tombstoneMeter)
 	shard.hideRowsInGroups(5000, 1)
-	_, err := shard.peekView().ReadChanges(ChangeWindow{After: 1, Through: 2}, maxBytes, meter)
+	unread := ChangeWindow{After: 1, Through: 2}
+	_, err := shard.peekView().ReadChanges(unread, math.MaxInt, meter)
 	require.NoError(t, err)
-	require.Positive(t, meter.byteCount)
-	assert.Less(knownbug.ExpectFailure(t, "large-purge-stalls-typescript-feed"), meter.byteCount, 2*maxBytes)
+	require.Greater(t, meter.byteCount, 10*maxBytes)
+	for remainingBytes := meter.byteCount; ; {
+		meter.byteCount = 0
+		page, err := shard.peekView().ReadChanges(unread, maxBytes, meter)
+		require.NoError(t, err)
+		require.Less(t, meter.byteCount, 2*maxBytes)
+		require.Equal(t, unread.Through, page.Through)
+		if remainingBytes, unread.Span.Start = remainingBytes-meter.byteCount, page.Span.End; page.Span.IsUnbounded() {
+			require.Zero(t, remainingBytes)
+			return
+		}
+	}
 }

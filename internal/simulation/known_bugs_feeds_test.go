@@ -86,5 +86,5 @@ func TestFeedContinuesOrEndsOnANodeThatReachesNoVoter(t *testing.T) {
 		}, 30*time.Second)
 	}
 	require.True(t, continuesOrEnds(3, 4))
-	assert.True(knownbug.ExpectFailure(t, "feed-stalls-on-cut-off-node"), continuesOrEnds(3, 4, 5), "the feed has neither the put nor an error")
+	assert.True(t, continuesOrEnds(3, 4, 5), "the feed has neither the put nor an error")
 }

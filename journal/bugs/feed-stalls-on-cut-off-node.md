@@ -1,6 +1,6 @@
 # A feed stays silent on a node that reaches none of its shard's voters
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the clients.
 
@@ -10,7 +10,10 @@ while puts through that node succeeded and `status` said `AVAILABLE`. A decommis
 **Cause:** `sendPoll` in `internal/feed` calls the voters without a relay. `checkConnectivity` ends feeds only if most watched peers are down, and the
 node does not watch those voters. Its heartbeats keep the client from trying another node.
 
-**Fix:** None was tried. Polls could use a relay, or a feed could end with `UNAVAILABLE` once one shard has answered no poll for a few seconds.
+**Fix:** A feed ends with `UNAVAILABLE` once no voter of one of its shards has answered for 5 s, and its client resumes it on another node. Relayed polls would
+not have helped a node without any link.
 
-**Test:** The expected failure `TestFeedContinuesOrEndsOnANodeThatReachesNoVoter` in `internal/simulation`. It accepts either fix, and has no
-decommissioned node.
+**Test:** `TestFeedContinuesOrEndsOnANodeThatReachesNoVoter` in `internal/simulation`. It has no decommissioned node.
+
+**Cost:** While every voter of one shard is down, a wider feed is resumed every few seconds, and repeats the other shards' events since its last resolved
+timestamp.

@@ -1,6 +1,6 @@
 # One purge of very many spans stops a TypeScript feed
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of deletion.
 
@@ -10,10 +10,10 @@ did with both.
 **Cause:** `listTombstones` ends a page only between commits, so the response exceeds the 17 MiB that the TypeScript client accepts. The client
 retries that failure without a limit.
 
-**Fix:** The TypeScript client has no limit on the size of a response, like the other two. A node still puts all spans of one purge on one shard into one
-response, which a gRPC caller with a limit cannot receive.
+**Fix:** A page ends within a commit, by shortening its span, once its tombstones have twice the page's size. The TypeScript client has no limit on a response,
+like the other two, so it also works with nodes of earlier releases.
 
-**Test:** "a feed receives a response above the limit of a request" in TypeScript. The reproduction got all 140,001 events.
-`TestPageOfChangesEndsWithinOnePurgeOfManySpans` in `internal/lsm` is expected to fail.
+**Test:** `TestPageOfChangesEndsWithinOnePurgeOfManySpans` in `internal/lsm`, and "a feed receives a response above the limit of a request" in TypeScript. The
+reproduction got all 140,001 events.
 
-**Cost:** None.
+**Cost:** Each page of such a purge lists and sorts its remaining spans.
