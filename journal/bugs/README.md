@@ -432,7 +432,7 @@
 | [The rerun of an interrupted purge by key removed a newer row](known-key-purge-rerun.md) | fixed |
 | [A recovery keeps an exemption in only some of its shards, and the enclosing policy removes exempt rows](known-recovery-splits-retention-change.md) | fixed |
 | [A scheduled base that outlasts `--history` never finishes](known-scheduled-base-never-finishes.md) | fixed |
-| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | partly fixed |
+| [One purge of very many spans stops a TypeScript feed](large-purge-stalls-typescript-feed.md) | fixed |
 | [The ledger recorded a policy without its earlier exemption](ledger-has-policy-without-exemption.md) | fixed |
 | [The ledger keeps a seal or policy that was removed](ledger-keeps-removed-seal.md) | fixed |
 | [The backups' ledger stops while the directory is unavailable](ledger-needs-directory.md) | open |
@@ -574,7 +574,7 @@
 | [A former leader of the directory clears the error in the status of backups](deposed-leader-clears-backup-error.md) | fixed |
 | [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
 | [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | fixed |
-| [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | open |
+| [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | fixed |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | fixed |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
 | [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
@@ -611,3 +611,5 @@
 | [The end bound of a load job or hold keeps a deleted prefix](job-end-bound-keeps-prefix.md) | fixed |
 | [A long move delays the erasure of two shards](move-keeps-bound-marked.md) | fixed |
 | [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | open |
+| [An undo returned the messages of an erased person](erased-person-returns-with-undo.md) | partly fixed |
+| [A feed's catch-up on one often rewritten row takes quadratic time](feed-catch-up-quadratic.md) | open |
