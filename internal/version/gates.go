@@ -74,6 +74,8 @@ const (
 	OrderedReads Gate = 5
 	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
 	StalledReads Gate = 5
+	// PolicyAuthors makes a shard store who set each retention policy.
+	PolicyAuthors Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -118,8 +120,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.Receipt.policy_id":         RetentionPolicies,
 	"tidemark.shard.v1.Metadata.retention_blocks": RetentionPolicies,
 
-	"tidemark.recovery.v1.Plan.backup_reference": BackupTakeOvers,
-	"tidemark.recovery.v1.Plan.roles":            RecoveredRoles,
+	"tidemark.recovery.v1.Plan.backup_reference":      BackupTakeOvers,
+	"tidemark.recovery.v1.ShardPlan.resolved_through": SuccessorChanges,
+	"tidemark.recovery.v1.Plan.roles":                 RecoveredRoles,
 
 	"tidemark.shard.v1.Metadata.named_runs":                NamedRuns,
 	"tidemark.shard.v1.ReleaseReceipts.recovery_timestamp": NamedRuns,

@@ -31,7 +31,7 @@ const (
 // Merger runs merges.
 type Merger interface {
 	IsMerging(id identity.ShardID) bool
-	PlanBoundaryRemoval(id identity.ShardID, done func(split merge.Split, isDue bool))
+	PlanBoundaryRemoval(id identity.ShardID, maxCopyBytes int, done func(split merge.Split, isDue bool))
 	AlignSplitKey(id identity.ShardID, key []byte, done func(split merge.Split, isAligned bool))
 	SendOffer(offer *mergepb.Offer, done func(*pb.Error))
 }
@@ -63,7 +63,7 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 			continue
 		}
 		usage.nextOfferTime = now + offerInterval
-		balancer.options.Merger.PlanBoundaryRemoval(id, func(split merge.Split, isDue bool) {
+		balancer.options.Merger.PlanBoundaryRemoval(id, int(balancer.options.SplitBytes/sourceSizeMargin), func(split merge.Split, isDue bool) {
 			usage.nextOfferTime = 0
 			// Continuous trims move a boundary at most once for each step of the GC threshold.
 			switch {
@@ -77,6 +77,22 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 				balancer.startSplit(id, split, splitByPurge)
 			}
 		})
+	}
+}
+
+// examineMovingShards clears the marks of the bounds that stay. A move excludes splits and merges, and each mark delays erasure.
+func (balancer *Balancer) examineMovingShards(leaders []store.ReplicaInfo) {
+	now := balancer.options.Clock.GetMonotonicTime()
+	for _, leader := range leaders {
+		id := leader.Descriptor.GetShardID()
+		usage := balancer.meter.shards[id]
+		if usage != nil && now >= usage.nextOfferTime && leader.Boundary.GetPurgeTimestamp() != 0 && placement.IsChanging(leader.Descriptor) &&
+			!balancer.options.DisableMerges {
+			usage.nextOfferTime = now + offerInterval
+			balancer.options.Merger.PlanBoundaryRemoval(id, 0, func(merge.Split, bool) {
+				usage.nextOfferTime = balancer.options.Clock.GetMonotonicTime() + conflictRetryInterval
+			})
+		}
 	}
 }
 
