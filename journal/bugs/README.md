@@ -613,3 +613,8 @@
 | [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | open |
 | [An undo returned the messages of an erased person](erased-person-returns-with-undo.md) | partly fixed |
 | [A feed's catch-up on one often rewritten row takes quadratic time](feed-catch-up-quadratic.md) | open |
+| [A load into a held, restored shard returned the rows of a purge that it did not name](held-load-ignores-undone-purge.md) | fixed |
+| [A live undo without `--at` loaded rolled-back rows](live-undo-loads-rolled-back-rows.md) | fixed |
+| [A live undo did not wait for the change files if a base followed the purge](live-undo-skips-wait.md) | fixed |
+| [A restore did not print the partial batches of its stale spans](stale-span-hides-partial-batch.md) | fixed |
+| [`backup verify` passed although the default restore was refused for an undone purge](verify-ignores-undone-purge.md) | fixed |
