@@ -82,12 +82,18 @@ func (service *Service) compareWithProbe(probeError error) {
 	}
 }
 
-// getAttemptFailure returns an unexpired failure of compareWithProbe.
+// getFailure returns the failure of attempts, unless it has expired.
+func (service *Service) getFailure(attempts *writeAttempts) error {
+	if service.Loop.GetMonotonicTime() >= attempts.failureExpiryTime {
+		return nil
+	}
+	return attempts.failure
+}
+
+// getAttemptFailure returns the failure of any kind of write.
 func (service *Service) getAttemptFailure() (failure error) {
-	for _, attempts := range service.writeMonitor.attempts {
-		if service.Loop.GetMonotonicTime() < attempts.failureExpiryTime {
-			failure = cmp.Or(failure, attempts.failure)
-		}
+	for kind := range writeKindCount {
+		failure = cmp.Or(failure, service.getFailure(&service.writeMonitor.attempts[kind]))
 	}
 	return failure
 }

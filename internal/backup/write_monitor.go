@@ -68,6 +68,7 @@ func (task *task) monitorWrites() {
 	task.recordWrite()
 	for isRestricted := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
 		var failure error
+		var keepsDirectory bool
 		if !task.Directory.IsLeader() && (task.changeWriter == nil || len(task.listLedShards()) == 0) {
 			monitor.idleTime = task.Loop.GetMonotonicTime()
 		}
@@ -79,13 +80,20 @@ func (task *task) monitorWrites() {
 			task.compareWithProbe(err)
 			if canPeerWrite {
 				failure = cmp.Or(err, task.getAttemptFailure())
+				keepsDirectory = err == nil && task.Directory.IsLeader() && task.getFailure(&monitor.attempts[ledgerWrite]) == nil
 			}
 		}
 		if failure != nil && !isRestricted {
 			task.Logger.Warn("this node cannot write to the backup repository, and hands over its leaderships", "error", failure)
 		}
 		isRestricted = failure != nil
-		task.Liveness.SetNoRepository(isRestricted)
+		// A new leader of the directory restarts the bases in progress. If all nodes' change files fail, none would ever finish.
+		task.Liveness.SetNoRepository(isRestricted && !keepsDirectory)
+		if isRestricted && keepsDirectory {
+			for _, leader := range task.listLedShards() {
+				leader.RequestTransfer()
+			}
+		}
 		if leader := identity.NodeID(task.SystemRoutes.Find(nil).GetLeaderNodeId()); isRestricted && leader != 0 {
 			writeFailureMethod.Notify(task.Endpoint, leader, &backuppb.WorkResponse{Error: convertError(failure)})
 		}

@@ -46,6 +46,22 @@ func TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused(t *testing.T) {
 	}
 }
 
+func TestDirectoryLeaderWhoseChangeFilesAreRefusedHandsOverOnlyItsShards(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	stores := source.restartWithSeparateStores()
+	for _, running := range source.machines {
+		running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: 10 * time.Millisecond})
+	}
+	affected, previous := source.findLeadingMachine(identity.DirectoryShardID), source.findLeadingMachine(firstShard)
+	previous.process.Post(func() { _ = previous.node.Store.FindReplica(firstShard).TransferLeadership(affected.id) })
+	require.True(t, source.runUntil(func() bool { return source.findLeadingMachine(firstShard) == affected }, time.Second))
+	stores[affected].refusesWrite = func(name string) bool { return strings.Contains(name, "-changes/") }
+	source.requireCoverageFor(2*time.Second, keyspan.Span{})
+	require.Contains(t, source.readBackupStatus().Error, fmt.Sprintf("node %d cannot write", affected.id))
+	source.requireCoverageFor(20*time.Second, keyspan.Span{})
+	require.Same(t, affected, source.findLeadingMachine(identity.DirectoryShardID))
+}
+
 func TestNodesThatLeadNothingNoticeTheirFaultWithTheLeader(t *testing.T) {
 	t.Parallel()
 	for index := range 3 {
@@ -112,7 +128,9 @@ func TestSuccessorKeepsFilesForTheLongerKeepInTheLedger(t *testing.T) {
 	source := startScheduledSource(t, time.Minute, 4, 10)
 	var protectedFiles []string
 	source.giveUp(func() {
-		requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 3600, done) })
+		requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
+			requestSchedule(gateway, 0, 3600, done)
+		})
 		source.runFor(12 * time.Second)
 		protectedFiles = source.listDataFiles()
 	}, source.machines[:2], source.machines[2:])
