@@ -29,6 +29,8 @@ type dispatcher struct {
 	queue, active []*workItem
 	// listCandidates returns the nodes that should serve request. If it is nil or returns none, all can.
 	listCandidates func(request *backuppb.WorkRequest) []identity.NodeID
+	// mayForward lets any node repeat a failed request, because only this node may be cut off from the candidates.
+	mayForward bool
 	// prepareAttempt, unless it is nil, replaces a request before each attempt.
 	prepareAttempt func(*backuppb.WorkRequest) *backuppb.WorkRequest
 	// onSuccess returns the request that continues the work, or nil.
@@ -88,7 +90,7 @@ func (dispatcher *dispatcher) sendRequests() {
 	nodes, loads := dispatcher.service.listActiveNodes(), dispatcher.nodeLoads
 	for index := 0; index < min(len(dispatcher.queue), 16*len(nodes)); index++ {
 		item, candidates := dispatcher.queue[index], []identity.NodeID(nil)
-		if dispatcher.listCandidates != nil {
+		if dispatcher.listCandidates != nil && (item.err == nil || !dispatcher.mayForward) {
 			candidates = dispatcher.listCandidates(item.request)
 		}
 		if len(candidates) == 0 {

@@ -126,7 +126,7 @@ func (step *restoreStep) copyRows() error {
 	}
 	finished, work := pb.ConvertSpans(step.record.FinishedSpans), step.newDispatcher()
 	rowCount, rowBytes := step.record.Restore.RestoredRowCount, step.record.Restore.RestoredRowBytes
-	work.listCandidates = step.listLeader
+	work.listCandidates, work.mayForward = step.listLeader, true
 	work.onSuccess = func(request *backuppb.WorkRequest, response *backuppb.WorkResponse) *backuppb.WorkRequest {
 		run, part := response.Run, request.RestoreRows
 		finished, rowCount, rowBytes = append(finished, run.Span.GetKeySpan()), rowCount+run.RowCount, rowBytes+run.RowBytes

@@ -77,7 +77,7 @@ func TestRestoreFinishesWithACutLinkBetweenTwoLeaders(t *testing.T) {
 	if restore.State != pb.RestoreState_RESTORE_STATE_COMPLETE {
 		require.Contains(t, restore.Error, "call method 150")
 	}
-	assert.Equal(knownbug.ExpectFailure(t, "cut-link-blocks-restore"), pb.RestoreState_RESTORE_STATE_COMPLETE, restore.State, restore.Error)
+	assert.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, restore.State, restore.Error)
 	target.world.Heal()
 	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
 }

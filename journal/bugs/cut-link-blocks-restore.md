@@ -1,6 +1,6 @@
 # One cut link keeps a cluster restore from finishing
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the record of requests.
 
@@ -11,6 +11,8 @@ the link's return.
 **Cause:** `listLeader` in `internal/backup` makes the shard's leader the only candidate for the rows of its span, and the dispatcher calls it without
 a relay.
 
-**Fix:** None was tried. After a failure, any other node could get the request, because it forwards the rows.
+**Fix:** After a failure, the least busy node gets the request, and forwards the rows.
 
-**Test:** The expected failure `TestRestoreFinishesWithACutLinkBetweenTwoLeaders` in `internal/simulation`.
+**Test:** `TestRestoreFinishesWithACutLinkBetweenTwoLeaders` in `internal/simulation`.
+
+**Cost:** The rows of a repeated request can cross the network once more. During the cut, each part still tries the leader first.
