@@ -570,7 +570,7 @@
 | [The undo of one purge returned rows that only another had removed](undo-returns-surviving-rows.md) | fixed |
 | [Unresolved writes with over 256 keys stop the backups of all keys between them](unresolved-batch-stalls-neighbors.md) | fixed |
 | [After a power loss, one cut link keeps a shard without a leader](cut-link-blocks-election-after-power-loss.md) | open |
-| [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | open |
+| [One cut link keeps a cluster restore from finishing](cut-link-blocks-restore.md) | fixed |
 | [A former leader of the directory clears the error in the status of backups](deposed-leader-clears-backup-error.md) | fixed |
 | [A change file that was missing at a take-over counts as missing after it has returned](earlier-writer-gap-stays.md) | fixed |
 | [A feed on a slow link repeats one response for ever](feed-livelocks-on-slow-link.md) | fixed |
