@@ -618,3 +618,10 @@
 | [A live undo did not wait for the change files if a base followed the purge](live-undo-skips-wait.md) | fixed |
 | [A restore did not print the partial batches of its stale spans](stale-span-hides-partial-batch.md) | fixed |
 | [`backup verify` passed although the default restore was refused for an undone purge](verify-ignores-undone-purge.md) | fixed |
+| [Leadership passes through each node that has lost the repository, so a disaster loses over 30 s](handover-chain-exceeds-loss-bound.md) | fixed |
+| [A lost change file causes no new base, so every later write is unrestorable](lost-change-file-gets-no-base.md) | fixed |
+| [A node whose change files all fail keeps its leaderships, because its small probe succeeds](probe-hides-failed-uploads.md) | fixed |
+| [A successor applies an earlier, shorter `--keep`, and deletes the backups that the ledger's value protects](recovery-reverts-backup-keep.md) | fixed |
+| [After 16 s of unanswered uploads, the backups stay paused for another minute](stalled-retry-pauses-change-files.md) | fixed |
+| [After `recover`, a full repository never expires a file, so it stays full and keeps purged rows](successor-never-expires-full-repository.md) | fixed |
+| [A repository without its newest change file passes `backup verify`](verify-misses-newest-change-file.md) | partly fixed |
