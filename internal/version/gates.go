@@ -76,6 +76,8 @@ const (
 	StalledReads Gate = 5
 	// PolicyAuthors makes a shard store who set each retention policy.
 	PolicyAuthors Gate = 5
+	// InnerPolicyFences makes the removal of an inner policy outdate the fence of a change that shortens a retention.
+	InnerPolicyFences Gate = 5
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
