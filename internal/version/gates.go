@@ -74,6 +74,8 @@ const (
 	OrderedReads Gate = 5
 	// StalledReads lets a leader refuse a forwarded read that would keep its sender's memory reserved behind an unresolved write.
 	StalledReads Gate = 5
+	// IndexedOrigins stores the highest origin under a record of a table's index, if a loaded version makes it differ from the timestamp.
+	IndexedOrigins Gate = 5
 	// PolicyAuthors makes a shard store who set each retention policy.
 	PolicyAuthors Gate = 5
 	// InnerPolicyFences makes the removal of an inner policy outdate the fence of a change that shortens a retention.
