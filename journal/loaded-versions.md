@@ -12,7 +12,7 @@ original time without changing a read that was already served.
 | Store the row at its original timestamp | Rejected. Served reads change, and replicas that drop old deletes at different times disagree. |
 | The origin in the record's request ID | Rejected. It takes 24 bytes, the ID orders tied versions, and earlier imports have stored other meanings there. |
 | **A record at its commit timestamp, with a flag and an origin of 8 bytes** | Chosen. |
-| The highest origin in each index record | Not built. A first scan could then skip loaded rows that retention hides, but every table would pay for it. |
+| The highest origin in each index record | [Added later](bugs/hidden-loaded-rows-slow-first-scan.md), only in the records whose origin differs from their timestamp. The measurements below precede it. |
 
 A shortcut that proves "hidden" from a highest commit stays correct. Those that prove "not hidden" use the lowest origin of a table or buffer.
 A compaction rewrites a loaded version as an ordinary one at its origin, where it would drop a point delete and no tombstone covers the origin.

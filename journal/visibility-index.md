@@ -25,11 +25,11 @@ An update reads those, and the groups that they touch.
 - **Credit bounds the cost.** A tombstone earns 512 steps of a merge, and a scan 8 for each that it wasted. Updates of 1,000 tombstones spent 3 to 59 for each.
 - **A leader acknowledges a burst no faster than it indexes it,** from 4,096 tombstones and a backlog of 512. Without that, the scan directly after
   100,000 deletes in batches of 100 took 2.8 to 17 times as long as the plain one. A promotion with 50,000 pending deletes takes 0.5 to 1.0 s.
-- **It is rebuilt, not stored.** A tree with 4,096 tombstones or more spends up to 16 steps for each before it opens, which is of the order of
-  loading them. The rest follows in the background. A stored index would hold keys, and need its own erasure and crash recovery.
+- **It is rebuilt, not stored.** A tree with 4,096 tombstones or more is [indexed before its node serves](bugs/first-scan-outruns-index.md), and a split
+  clips the regions. A limit of 16 steps for each tombstone was too low for tombstones that hide 100 rows. A stored index would hold keys, and need its own erasure and crash recovery.
 - **A scan starts without it,** and switches after 64 wasted steps. A group costs a seek, and most pages need none.
 - **A late write lowers the region's last timestamp,** instead of discarding it. Cross-shard writes are always slightly late.
-- **Memory pressure removes the oldest history first.** Latest reads behind millions of point deletes then stay fast.
+- **Memory pressure removes the oldest history first,** [in every shard](bugs/visibility-index-thrashing.md). Latest reads behind millions of point deletes then stay fast.
 - **Two flat levels, not a tree.** With rows that live briefly at random keys, the union of 16 segments contains most timestamps, so a third level would omit nothing.
 
 ## Result
@@ -53,7 +53,7 @@ or 50 to 80 µs. On real processes that is 1.0 to 1.9 times. The index takes 50 
 ## Bugs and wrong guesses
 
 - A key with several versions cannot share a group with other keys: the group's bounds would include its other versions. Found on paper.
-- A compaction that moves a loaded version to its origin changes the timestamp by which a group finds it. It now discards the tree's regions.
+- A compaction that moves a loaded version to its origin changes the timestamp by which a group finds it. It now moves none within a region, and discards the other regions, which are newer than its start.
 - Skipping a hidden group closed the merger that owned the current entry, and the scan restarted at the empty key. The model test failed at once.
 - Credit alone bounded the cost far too loosely. With a small range delete for every 20 rows, a third of the messages stay visible and no scan needs an index,
   but passes took 35% of all CPU time. Charging updates eightfold left 10 to 15%, and stricter ratios of samples changed nothing, because some run of samples is always hidden

@@ -33,10 +33,21 @@ type node struct {
 	count    int32
 	// prefixLength counts leading bytes that every key within the node's bounds shares.
 	prefixLength int32
-	// maxTimestamp is at least that of every entry under the node.
-	maxTimestamp hlc.Timestamp
-	heads        [nodeCapacity]keyHead
-	records      [nodeCapacity]recordReference
+	versionBounds
+	heads   [nodeCapacity]keyHead
+	records [nodeCapacity]recordReference
+}
+
+// versionBounds are at least the commit timestamp and the origin of every entry under a node.
+type versionBounds struct{ maxTimestamp, maxOrigin hlc.Timestamp }
+
+func (bounds *versionBounds) includeBounds(other versionBounds) {
+	bounds.maxTimestamp, bounds.maxOrigin = max(bounds.maxTimestamp, other.maxTimestamp), max(bounds.maxOrigin, other.maxOrigin)
+}
+
+func (bounds *versionBounds) includeRecord(record []byte) {
+	_, origin, commit := table.GetRecordVersion(record)
+	bounds.includeBounds(versionBounds{commit, origin})
 }
 
 // nodeBounds names the separators on both sides of a node. A node at an edge of the tree lacks one.
@@ -130,7 +141,7 @@ func (index *bufferIndex) insertGroup(group []recordReference) {
 	for path[0].children != nil {
 		for member, reference := range group {
 			current, record := path[member], index.chunks.getRecord(reference)
-			current.maxTimestamp = max(current.maxTimestamp, table.GetRecordTimestamp(record))
+			current.includeRecord(record)
 			position, _ := index.findRecord(current, record)
 			path[member] = current.children[position]
 			prefetch.LoadValue(path[member])
@@ -138,7 +149,7 @@ func (index *bufferIndex) insertGroup(group []recordReference) {
 	}
 	for member, reference := range group {
 		if leaf, record := path[member], index.chunks.getRecord(reference); leaf.count < nodeCapacity {
-			leaf.maxTimestamp = max(leaf.maxTimestamp, table.GetRecordTimestamp(record))
+			leaf.includeRecord(record)
 			position, head := index.findRecord(leaf, record)
 			leaf.insertRecord(position, head, reference)
 			path[member] = nil
@@ -167,10 +178,10 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 	var entry table.Entry
 	entry.DecodeRecord(index.chunks.getRecord(reference))
 	if index.root.count == nodeCapacity {
-		index.root = &node{children: &[nodeCapacity + 1]*node{index.root}, maxTimestamp: index.root.maxTimestamp}
+		index.root = &node{children: &[nodeCapacity + 1]*node{index.root}, versionBounds: index.root.versionBounds}
 	}
 	for current, bounds := index.root, (nodeBounds{}); ; {
-		current.maxTimestamp = max(current.maxTimestamp, entry.Timestamp)
+		current.includeBounds(versionBounds{entry.Timestamp, entry.GetOrigin()})
 		position, head := index.findEntry(current, &entry, 0)
 		if current.children == nil {
 			current.insertRecord(position, head, reference)
@@ -188,7 +199,7 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 func (index *bufferIndex) splitChild(parent *node, position int, parentBounds nodeBounds) {
 	const middle = nodeCapacity / 2
 	left := parent.children[position]
-	right, firstMoved := &node{prefixLength: left.prefixLength, maxTimestamp: left.maxTimestamp}, middle
+	right, firstMoved := &node{prefixLength: left.prefixLength, versionBounds: left.versionBounds}, middle
 	if left.children != nil {
 		firstMoved++
 		right.children = new([nodeCapacity + 1]*node)
@@ -229,7 +240,7 @@ func (index *bufferIndex) computeHeads(current *node, prefixLength int32) {
 	for position, reference := range current.records[:current.count] {
 		record := index.chunks.getRecord(reference)
 		current.heads[position] = makeKeyHead(table.GetRecordKey(record)[prefixLength:])
-		current.maxTimestamp = max(current.maxTimestamp, table.GetRecordTimestamp(record))
+		current.includeRecord(record)
 	}
 }
 
@@ -251,7 +262,8 @@ func (index *bufferIndex) buildNode(sorted []recordReference, start, childSize i
 		built.children = new([nodeCapacity + 1]*node)
 		for position, first := 0, start; first < end; position, first = position+1, first+childSize {
 			child := index.buildNode(sorted, first, childSize/bulkNodeCount)
-			built.children[position], built.count, built.maxTimestamp = child, int32(position), max(built.maxTimestamp, child.maxTimestamp)
+			built.children[position], built.count = child, int32(position)
+			built.includeBounds(child.versionBounds)
 			if position > 0 {
 				built.records[position-1] = sorted[first]
 			}

@@ -91,7 +91,7 @@ func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*t
 	engine := checkpoint.tree.engine
 	builder := &tableBuilder{ // The unfinished table lowers the watermarks of its span.
 		engine: engine, span: span.Intersect(base.span), gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold,
-		pace: checkpoint.tree.paceFlush, isFlush: true,
+		pace: checkpoint.tree.paceFlush, isFlush: true, indexedSpans: checkpoint.tree.listIndexedSpans(),
 	}
 	for _, buffer := range checkpoint.buffers {
 		builder.expectedBytes += buffer.rawBytes / 2

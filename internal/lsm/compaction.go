@@ -233,7 +233,7 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	builder := &tableBuilder{
 		engine: engine, span: base.span, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(),
-		pace: engine.options.PaceCompaction,
+		pace: engine.options.PaceCompaction, indexedSpans: compaction.tree.listIndexedSpans(),
 	}
 	defer builder.releaseTable()
 	input := mergeInput{tombstones: base.published, span: base.span, timestamp: max(base.gcThreshold, compaction.readThreshold)}

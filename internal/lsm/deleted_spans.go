@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 const (
@@ -20,9 +21,36 @@ const (
 	maxFailedProbeCount, probedRowCount = 2, 16
 	// workPerSample is the cost of classifying and sorting a densitySample.
 	workPerSample = 6
+	// samplesPerWork is the number of sorted samples that one step classifies again, at another timestamp.
+	samplesPerWork = 2
 )
 
-// densitySample estimates the versions and tombstones near a key.
+// historySample is a sampled version, or one bound of a sampled tombstone.
+type historySample struct {
+	key    []byte
+	weight float64
+	// hidingCommit is hlc.MaxTimestamp unless a tombstone hides the version.
+	commit, hidingCommit hlc.Timestamp
+	isTombstone          bool
+}
+
+func (sample *historySample) classifyAt(timestamp hlc.Timestamp) densitySample {
+	classified := densitySample{key: sample.key}
+	switch {
+	case sample.isTombstone && sample.commit <= timestamp:
+		classified.tombstoneCount = sample.weight
+	case sample.isTombstone:
+	case sample.commit > timestamp: // A read at timestamp skips it too.
+		classified.laterCount = sample.weight
+	case sample.hidingCommit <= timestamp:
+		classified.hiddenCount = sample.weight
+	default:
+		classified.visibleCount = sample.weight
+	}
+	return classified
+}
+
+// densitySample estimates the versions and tombstones near a key, at one timestamp.
 type densitySample struct {
 	key                                                   []byte
 	visibleCount, hiddenCount, laterCount, tombstoneCount float64
@@ -37,10 +65,46 @@ type deletionCandidate struct {
 	total densitySample
 }
 
-// findDeletedSpans returns the spans that are mostly deleted, by at least minTombstoneCount tombstones whose credit suffices
-// to index them. Where a few samples may be hidden by chance, a short scan decides.
-func (view *View) findDeletedSpans(minTombstoneCount int) (spans []keyspan.Span, work int) {
-	samples, maxWeight, failedCount := view.sampleDensity(), 0.0, 0
+// deletionSearch finds the spans that were mostly deleted at some timestamp, by at least minTombstoneCount tombstones whose
+// credit suffices to index them. Where a few samples may be hidden by chance, a short scan decides.
+type deletionSearch struct {
+	view              *View
+	minTombstoneCount int
+
+	// spans are sorted and disjoint.
+	spans []keyspan.Span
+	work  int
+}
+
+// searchHistory examines the state after the last tombstone. New rows may have refilled a span by then, so it also
+// examines up to earlierCount earlier states, evenly spread over the tombstones above searchedThrough.
+func (search *deletionSearch) searchHistory(searchedThrough hlc.Timestamp, earlierCount int) {
+	history := search.view.sampleHistory()
+	timestamps, commits := []hlc.Timestamp{search.view.tombstones.GetLastCommit()}, []hlc.Timestamp(nil)
+	for _, sample := range history {
+		if sample.isTombstone && sample.commit > max(searchedThrough, search.view.gcThreshold) {
+			commits = append(commits, sample.commit)
+		}
+	}
+	slices.Sort(commits)
+	earlierCount = min(earlierCount, len(commits))
+	for index := earlierCount; index > 0; index-- {
+		timestamps = append(timestamps, commits[index*len(commits)/(earlierCount+1)])
+	}
+	timestamps = slices.Compact(timestamps)
+	search.work += workPerSample*len(history) + (len(timestamps)-1)*len(history)/samplesPerWork
+	samples := make([]densitySample, len(history))
+	for _, timestamp := range timestamps {
+		for index := range history {
+			samples[index] = history[index].classifyAt(timestamp)
+		}
+		search.searchState(samples, timestamp)
+	}
+}
+
+// searchState adds the spans that are mostly deleted at timestamp, which samples describe.
+func (search *deletionSearch) searchState(samples []densitySample, timestamp hlc.Timestamp) {
+	view, maxWeight, failedCount := search.view, 0.0, 0
 	for _, sample := range samples {
 		maxWeight = max(maxWeight, sample.visibleCount+sample.hiddenCount+sample.laterCount)
 	}
@@ -50,27 +114,28 @@ func (view *View) findDeletedSpans(minTombstoneCount int) (spans []keyspan.Span,
 	})
 	for _, candidate := range candidates {
 		total := &candidate.total
-		if !total.isWorthIndexing(minTombstoneCount) {
+		isFound := func(span keyspan.Span) bool { return span.ContainsSpan(candidate.span) }
+		if !total.isWorthIndexing(search.minTombstoneCount) || slices.ContainsFunc(search.spans, isFound) {
 			continue
 		}
 		isDeleted := total.hiddenCount >= 2*minHiddenRatio*(total.visibleCount+maxWeight)
 		if !isDeleted && failedCount < maxFailedProbeCount {
 			var probeWork int
-			isDeleted, probeWork = view.probeScan(keyspan.Span{Start: total.key, End: candidate.span.End})
-			work += probeWork
+			isDeleted, probeWork = view.probeScan(keyspan.Span{Start: total.key, End: candidate.span.End}, timestamp)
+			search.work += probeWork
 		}
 		if isDeleted {
-			spans = append(spans, candidate.span)
+			search.spans = append(search.spans, candidate.span)
 		} else {
 			failedCount++
 		}
 	}
-	return spans, work + workPerSample*len(samples)
+	search.spans = keyspan.Merge(search.spans)
 }
 
-// probeScan reports whether the first rows of span are expensive to read without an index, just after the last tombstone.
-func (view *View) probeScan(span keyspan.Span) (isExpensive bool, work int) {
-	input := view.makeScanInput(span, view.tombstones.GetLastCommit(), false)
+// probeScan reports whether the first rows of span are expensive to read at timestamp without an index.
+func (view *View) probeScan(span keyspan.Span, timestamp hlc.Timestamp) (isExpensive bool, work int) {
+	input := view.makeScanInput(span, timestamp, false)
 	merger := openMerger(&input)
 	workLimit := view.engine.options.PageWorkLimit / expensiveDivisor / 2
 	_, reason := merger.visitRows(rowSelection{}, workLimit, func(_, _ []byte, _ hlc.Timestamp) bool {
@@ -128,18 +193,12 @@ func (total *densitySample) isWorthIndexing(minTombstoneCount int) bool {
 		rowCount <= total.hiddenCount+maxVisiblePerTombstone*total.tombstoneCount
 }
 
-// sampleDensity returns samples in key order.
-func (view *View) sampleDensity() (samples []densitySample) {
-	tombstones, lastCommit := view.tombstones.NewCursor(hlc.MaxTimestamp), view.tombstones.GetLastCommit()
+// sampleHistory returns samples in key order.
+func (view *View) sampleHistory() (samples []historySample) {
 	addVersion := func(key []byte, origin, commit hlc.Timestamp, weight float64) {
-		switch {
-		case !view.span.ContainsKey(key):
-		case tombstones.IsHidden(key, origin, commit):
-			samples = append(samples, densitySample{key: key, hiddenCount: weight})
-		case commit > lastCommit: // A read just after the deletes skips it too.
-			samples = append(samples, densitySample{key: key, laterCount: weight})
-		default:
-			samples = append(samples, densitySample{key: key, visibleCount: weight})
+		if view.span.ContainsKey(key) {
+			hidingCommit := cmp.Or(view.tombstones.FindHidingCommit(key, origin, commit, hlc.MaxTimestamp), hlc.MaxTimestamp)
+			samples = append(samples, historySample{key: key, weight: weight, commit: commit, hidingCommit: hidingCommit})
 		}
 	}
 	for _, live := range view.tables {
@@ -153,13 +212,15 @@ func (view *View) sampleDensity() (samples []densitySample) {
 			return true
 		})
 	}
-	view.tombstones.SampleSpans(tombstoneSampleCount, func(span keyspan.Span, weight int) {
+	view.tombstones.SampleTombstones(tombstoneSampleCount, func(sampled tombstone.Tombstone, weight int) {
+		span := sampled.Span
 		if span.IsUnbounded() {
 			span.End = span.Start
 		}
-		half := float64(weight) / 2
-		samples = append(samples, densitySample{key: span.Start, tombstoneCount: half}, densitySample{key: span.End, tombstoneCount: half})
+		for _, key := range [][]byte{span.Start, span.End} {
+			samples = append(samples, historySample{key: key, weight: float64(weight) / 2, commit: sampled.Commit, isTombstone: true})
+		}
 	})
-	slices.SortFunc(samples, func(left, right densitySample) int { return bytes.Compare(left.key, right.key) })
+	slices.SortFunc(samples, func(left, right historySample) int { return bytes.Compare(left.key, right.key) })
 	return samples
 }

@@ -173,6 +173,9 @@ func Open(options Options) (*Engine, []Recovered, error) {
 		if err != nil && !errors.Is(err, ErrCorruption) {
 			return nil, nil, errors.Join(err, engine.Close())
 		}
+		if tree != nil {
+			tree.indexer.finishIndexing()
+		}
 		recovered = append(recovered, Recovered{
 			identity.ShardID(record.ShardId), identity.ReplicaID(record.ReplicaId), getRecordSpan(record), record.Metadata, tree, err,
 		})

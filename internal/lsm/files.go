@@ -21,6 +21,8 @@ type tableFile struct {
 	number table.Number
 	// hasRewrittenVersions is set if the merge that wrote the file has moved a loaded version to its origin.
 	hasRewrittenVersions bool
+	// unmovedSpans are the garbageFilter's, until the file is installed.
+	unmovedSpans []keyspan.Span
 
 	// fileSet.mutex guards these fields.
 	referenceCount int

@@ -2,8 +2,10 @@ package lsm
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
 )
 
@@ -20,6 +22,8 @@ type garbageFilter struct {
 	shadowsPuts, shadowsDeletes bool
 	// rewritten is the last loaded version that became an ordinary one, if any.
 	rewritten table.Entry
+	// No version in unmovedSpans is rewritten, because that would invalidate their visibility index. They are sorted and disjoint.
+	unmovedSpans []keyspan.Span
 }
 
 // openGarbageFilter uses input.timestamp as the threshold, and deleteThreshold is at most that. otherTables are the
@@ -57,7 +61,14 @@ func (filter *garbageFilter) keepEntry(entry *table.Entry) bool {
 // isRewritable reports whether a kept entry is a loaded version below which no version remains, and whose origin no
 // earlier tombstone covers.
 func (filter *garbageFilter) isRewritable(entry *table.Entry) bool {
-	return entry.IsLoaded() && entry.Timestamp <= filter.settledThrough && !filter.tombstones.IsCovered(entry.Key, entry.LoadedOrigin)
+	return entry.IsLoaded() && entry.Timestamp <= filter.settledThrough && !filter.tombstones.IsCovered(entry.Key, entry.LoadedOrigin) &&
+		!filter.isUnmoved(entry.Key)
+}
+
+func (filter *garbageFilter) isUnmoved(key []byte) bool {
+	spans := filter.unmovedSpans
+	index := sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(key) })
+	return index < len(spans) && spans[index].ContainsKey(key)
 }
 
 // findWholeBlock succeeds if the last entry starts a table's block that no other source interleaves with.

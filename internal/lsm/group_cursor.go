@@ -151,7 +151,7 @@ func (cursor *groupCursor) closeMembers() {
 }
 
 // SkipHidden lets Next omit the groups that tombstones hide.
-func (cursor *groupCursor) SkipHidden(keyspan.Span, hlc.Timestamp) { cursor.checksTombstones = true }
+func (cursor *groupCursor) SkipHidden(tombstone.HiddenSet) { cursor.checksTombstones = true }
 
 func (cursor *groupCursor) isGroupHidden() bool {
 	group, tombstones := &cursor.group, &cursor.tombstones

@@ -89,6 +89,9 @@ func (model *model) openEngine() (recovered []Recovered) {
 		PageWorkLimit: 1 << model.random.IntN(12), VisibilityBytes: 1 << (10 + model.random.IntN(10)),
 	})
 	require.NoError(model.t, err)
+	if model.clock%4 != 0 { // A tree may have tables of both formats.
+		model.engine.tables.EnableIndexedOrigins()
+	}
 	return recovered
 }
 

@@ -163,8 +163,14 @@ func TestVisibilityIndexStaysWithinItsBudget(t *testing.T) {
 func TestIndexKeepsNoKeyThatMayBeErased(t *testing.T) {
 	for name, releaseKeys := range map[string]func(*fixture){
 		"GC threshold": func(shard *fixture) { shard.publishCheckpoint(5) },
-		"split":        func(shard *fixture) { shard.splitAt("y", 0) },
-		"close":        func(shard *fixture) { shard.Close() },
+		"split": func(shard *fixture) { // The index of each half keeps that half's keys.
+			for _, half := range []*fixture{shard, shard.splitAt("y", 0)} {
+				half.requireIndexWithinSpan(5)
+				half.publishCheckpoint(5)
+				half.compactTables()
+			}
+		},
+		"close": func(shard *fixture) { shard.Close() },
 	} {
 		shard := newFixture(t)
 		shard.putKeys(1, "a", "z")

@@ -28,7 +28,12 @@ func (tree *Tree) Split(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Time
 			return nil, fmt.Errorf("split shard %d: span %v is outside %v", tree.shardID, spec.Span, view.span)
 		}
 	}
-	return tree.replaceSpans(specs, gcThreshold, highestTimestamp)
+	trees, err := tree.replaceSpans(specs, gcThreshold, highestTimestamp)
+	if err == nil {
+		tree.IndexDeletedSpans()
+		tree.engine.visibilityBudget.EvictExcess()
+	}
+	return trees, err
 }
 
 func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Timestamp) ([]*Tree, error) {
@@ -73,7 +78,7 @@ func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp h
 	tree.installVersion(staged[0].version, len(checkpoint.buffers), &staged[0].version.published)
 	trees := []*Tree{tree}
 	for _, child := range staged[1:] {
-		trees = append(trees, engine.addTree(child.version))
+		trees = append(trees, engine.addIndexedTree(child.version, child.version.inheritRegions(view.version, view.regions)))
 	}
 	return trees, nil
 }

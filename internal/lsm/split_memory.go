@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // EstimateCopiedTombstoneBytes returns the memory that a split at keys, which are sorted, would add: each key strictly inside a
@@ -15,9 +15,9 @@ func (tree *Tree) EstimateCopiedTombstoneBytes(keys [][]byte) int64 {
 		return 0
 	}
 	copyCount := 0
-	view.tombstones.SampleSpans(tombstoneSampleCount, func(span keyspan.Span, weight int) {
-		above := keys[sort.Search(len(keys), func(index int) bool { return bytes.Compare(keys[index], span.Start) > 0 }):]
-		copyCount += weight * sort.Search(len(above), func(index int) bool { return !span.EndsAfter(above[index]) })
+	view.tombstones.SampleTombstones(tombstoneSampleCount, func(sampled tombstone.Tombstone, weight int) {
+		above := keys[sort.Search(len(keys), func(index int) bool { return bytes.Compare(keys[index], sampled.Span.Start) > 0 }):]
+		copyCount += weight * sort.Search(len(above), func(index int) bool { return !sampled.Span.EndsAfter(above[index]) })
 	})
 	memoryBytes, _ := tree.EstimateTombstoneBytes()
 	return memoryBytes / int64(view.tombstones.GetCount()) * int64(copyCount)

@@ -21,6 +21,8 @@ type tableBuilder struct {
 	isLongLived       bool
 	bypassesPageCache bool
 	isFlush           bool
+	// indexedSpans are those of the tree's visibility index when the merge began.
+	indexedSpans []keyspan.Span
 	// pace may be nil.
 	pace func(byteCount int)
 
@@ -140,6 +142,7 @@ func (builder *tableBuilder) finishTable() (_ []liveTable, err error) {
 
 // buildTable writes the entries of filter and closes it. It polls isCancelled.
 func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func() bool) ([]liveTable, error) {
+	filter.unmovedSpans = builder.indexedSpans
 	var err error
 	for err == nil {
 		entry := filter.nextEntry()
@@ -163,7 +166,9 @@ func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func(
 		}
 	}
 	for _, live := range tables {
-		live.file.hasRewrittenVersions = filter.rewritten.Timestamp != 0
+		if filter.rewritten.Timestamp != 0 {
+			live.file.hasRewrittenVersions, live.file.unmovedSpans = true, filter.unmovedSpans
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package lsm
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,8 +20,6 @@ const (
 	creditPerTombstone, creditPerExcessWork = 512, 8
 	// Updates and searches recur with every few tombstones, so each of their steps costs recurringWorkFactor.
 	recurringWorkFactor = 8
-	// eagerWorkPerTombstone bounds the new regions of a pass that is not in the background.
-	eagerWorkPerTombstone = 16
 )
 
 // These divide Options.PageWorkLimit, so that a low limit makes small trees use the index.
@@ -30,7 +30,7 @@ const (
 	// the ones outside all regions that starts a search for new regions.
 	updateDivisor, searchDivisor = 2048, 256
 	// eagerDivisor gives the number of tombstones from which reads do not rely on the background alone: the tree
-	// is indexed when it opens, and its writer helps once the number that backlogDivisor gives is not indexed.
+	// is indexed when it opens or splits, and its writer helps once the number that backlogDivisor gives is not indexed.
 	eagerDivisor, backlogDivisor = 8, 64
 	// requestDivisor gives the excess work of scans after which the last one's span is indexed.
 	requestDivisor = 8
@@ -43,6 +43,9 @@ const (
 	maxSearchBackoff = 3
 	// maxPassWork bounds the new regions of a pass in the background, for which the writer may have to wait.
 	maxPassWork = 1 << 17
+	// blockingWorkFactor times Options.PageWorkLimit bounds those of a pass that delays a promotion, split, merge or snapshot.
+	// By default that is about 8 million hidden versions.
+	blockingWorkFactor = 64
 )
 
 // visibilityIndexer keeps View.regions correct, and decides when a pass extends them. Tree.mutex guards the fields that are not atomic.
@@ -67,6 +70,8 @@ type visibilityIndexer struct {
 	// indexedThrough was examinedThrough at the end of the last pass that finished, or did as much as IndexBacklog would.
 	examinedThrough, indexedThrough hlc.Timestamp
 	unindexedCount                  int
+	// The spans that were mostly deleted at a timestamp through searchedThrough have been indexed.
+	searchedThrough hlc.Timestamp
 
 	// excessWork is that of the scans since the last request.
 	excessWork     int
@@ -75,19 +80,66 @@ type visibilityIndexer struct {
 	probeKeys [][]byte
 }
 
-// attachTree runs before tree is shared. It may read tables.
-func (indexer *visibilityIndexer) attachTree(tree *Tree) {
-	indexer.tree = tree
-	indexer.account.JoinBudget(tree.engine.visibilityBudget, func() {
+// attachTree runs before tree is shared. It may read tables. regions are valid for the tree.
+func (indexer *visibilityIndexer) attachTree(tree *Tree, regions visibility.Index) {
+	indexer.tree, indexer.credit = tree, creditPerTombstone*tree.view.tombstones.GetCount()
+	indexer.addTableProbes(tree.view)
+	indexer.account.JoinBudget(tree.engine.visibilityBudget, indexer.removeOldestHistory, func() {
 		tree.updateView(func(next *View) { indexer.setRegionsLocked(next, nil) })
 	})
-	tombstoneCount := tree.view.tombstones.GetCount()
-	indexer.credit = creditPerTombstone * tombstoneCount
+	tree.updateView(func(next *View) { indexer.setRegionsLocked(next, regions) })
+	tree.IndexDeletedSpans()
+}
+
+// IndexDeletedSpans searches all tombstones again. If they are many, it indexes the spans that they have mostly deleted
+// before it returns, within getBlockingWork, so that the first scan is fast. It may read tables.
+func (tree *Tree) IndexDeletedSpans() {
+	indexer, tombstoneCount := &tree.indexer, 0
+	tree.updateView(func(next *View) {
+		tombstoneCount = next.tombstones.GetCount()
+		indexer.examinedThrough, indexer.credit = 0, max(indexer.credit, creditPerTombstone*tombstoneCount)
+	})
 	if tombstoneCount >= indexer.getThreshold(eagerDivisor) {
-		indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
+		indexer.runPass(indexer.getBlockingWork(tombstoneCount))
 	}
-	indexer.addTableProbes(tree.view)
 	indexer.startPassIfDue()
+}
+
+// finishIndexing does what IndexDeletedSpans has left to the background. It runs before the node serves.
+func (indexer *visibilityIndexer) finishIndexing() {
+	if indexer.tree.GetStats().TombstoneCount >= indexer.getThreshold(eagerDivisor) && indexer.hasWork() {
+		indexer.runPass(math.MaxInt)
+	}
+}
+
+// getBlockingWork returns the work limit of a pass that its caller waits for.
+func (indexer *visibilityIndexer) getBlockingWork(tombstoneCount int) int {
+	return min(creditPerTombstone*tombstoneCount, blockingWorkFactor*indexer.tree.engine.options.PageWorkLimit)
+}
+
+// removeOldestHistory shrinks the regions, and reports whether any had history. Reads do not wait for it.
+func (indexer *visibilityIndexer) removeOldestHistory() (hasHistory bool) {
+	view := indexer.tree.peekView()
+	if view == nil {
+		return false
+	}
+	replacements := map[*visibility.Region]*visibility.Region{}
+	for _, region := range view.regions {
+		if shrunk := region.RemoveOldestHistory(); shrunk != nil {
+			replacements[region] = shrunk
+		}
+	}
+	if len(replacements) == 0 {
+		return false
+	}
+	indexer.tree.updateView(func(next *View) {
+		regions := slices.Clone(next.regions)
+		for position, region := range regions { // A region that has changed meanwhile has another address.
+			regions[position] = cmp.Or(replacements[region], region)
+		}
+		indexer.setRegionsLocked(next, regions)
+	})
+	return true
 }
 
 func (indexer *visibilityIndexer) getThreshold(divisor int) int {
@@ -132,18 +184,45 @@ func (indexer *visibilityIndexer) limitValidityLocked(next *View, span keyspan.S
 
 // observeVersionLocked follows the replacement of previous by the version of next.
 func (indexer *visibilityIndexer) observeVersionLocked(next *View, previous *version) {
-	// A group finds its versions by their commit timestamps.
-	hasMovedVersions := slices.ContainsFunc(next.tables, func(live liveTable) bool {
-		return live.file.hasRewrittenVersions && !containsFile(previous.tables, live.file)
-	})
-	if hasMovedVersions || !next.span.Equal(previous.span) {
+	if len(next.listRewrittenTables(previous)) > 0 || !next.span.Equal(previous.span) {
 		indexer.passLimit, indexer.examinedThrough = 0, 0
 		indexer.credit = max(indexer.credit, creditPerTombstone*next.tombstones.GetCount())
-		indexer.setRegionsLocked(next, nil)
-	} else if len(next.regions) > 0 {
-		isErased := func(region *visibility.Region) bool { return region.ValidThrough <= next.getErasedThrough() }
-		indexer.setRegionsLocked(next, slices.DeleteFunc(slices.Clone(next.regions), isErased))
 	}
+	indexer.setRegionsLocked(next, next.inheritRegions(previous, next.regions))
+}
+
+// listIndexedSpans returns the sorted spans of the regions.
+func (tree *Tree) listIndexedSpans() (spans []keyspan.Span) {
+	if view := tree.peekView(); view != nil {
+		for _, region := range view.regions {
+			spans = append(spans, region.Span)
+		}
+	}
+	return keyspan.Merge(spans)
+}
+
+// listRewrittenTables returns the tables that previous lacks, and that have a loaded version that was moved to its origin.
+func (current *version) listRewrittenTables(previous *version) (tables []liveTable) {
+	for _, live := range current.tables {
+		if live.file.hasRewrittenVersions && !containsFile(previous.tables, live.file) {
+			tables = append(tables, live)
+		}
+	}
+	return tables
+}
+
+// inheritRegions returns the parts of the regions of previous that remain valid in current, which derives from it.
+// It releases the unmovedSpans of the new tables, whose keys may be erased before those are.
+func (current *version) inheritRegions(previous *version, regions visibility.Index) visibility.Index {
+	for _, live := range current.listRewrittenTables(previous) { // A group finds its versions by their commit timestamps.
+		var kept visibility.Index
+		for _, span := range live.file.unmovedSpans {
+			kept = append(kept, regions.Clip(span)...)
+		}
+		regions, live.file.unmovedSpans = kept, nil
+	}
+	isErased := func(region *visibility.Region) bool { return region.ValidThrough <= current.getErasedThrough() }
+	return slices.DeleteFunc(regions.Clip(current.span), isErased)
 }
 
 // requestRegion reports that a scan has spent excessWork in span. It does not retain span.
@@ -202,7 +281,7 @@ func (tree *Tree) IndexBacklog() {
 		tombstoneCount = tree.indexer.getBacklogLocked(tree.view)
 	}
 	tree.mutex.Unlock()
-	tree.indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
+	tree.indexer.runPass(tree.indexer.getBlockingWork(tombstoneCount))
 	tree.indexer.startPassIfDue()
 }
 
@@ -250,7 +329,7 @@ func (indexer *visibilityIndexer) beginPass(maxWork int) *indexingPass {
 	view.acquireVersion()
 	pass := newIndexingPass(view, min(max(indexer.credit, view.engine.options.PageWorkLimit), maxWork))
 	pass.examinedThrough, pass.unindexedCount, pass.spans = indexer.examinedThrough, indexer.unindexedCount, indexer.requestedSpans
-	pass.backlogCount = indexer.getBacklogLocked(view)
+	pass.backlogCount, pass.searchedThrough = indexer.getBacklogLocked(view), min(indexer.searchedThrough, indexer.examinedThrough)
 	indexer.indexedThrough = min(indexer.indexedThrough, indexer.examinedThrough)
 	indexer.passLimit, indexer.examinedThrough, indexer.requestedSpans = pass.builder.ValidThrough, pass.builder.ValidThrough, nil
 	// A version either precedes this store of watchedThrough, and is in the view, or its writer observes the store.
@@ -260,14 +339,17 @@ func (indexer *visibilityIndexer) beginPass(maxWork int) *indexingPass {
 
 func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) {
 	regions := next.regions
+	if indexer.passLimit == 0 { // No result is valid, but the regions that a split has kept are.
+		pass.results = nil
+	}
 	for _, result := range pass.results {
 		added, _ := result.regions.LimitValidity(result.span, indexer.passLimit)
 		regions = regions.ReplaceRegions(result.span, added)
 	}
-	if !pass.isAtWorkLimit() || pass.workLimit >= eagerWorkPerTombstone*pass.backlogCount {
+	if !pass.isAtWorkLimit() || pass.workLimit >= indexer.getBlockingWork(pass.backlogCount) {
 		indexer.indexedThrough = indexer.examinedThrough
 	}
-	indexer.passLimit, indexer.unindexedCount = 0, pass.unindexedCount
+	indexer.passLimit, indexer.unindexedCount, indexer.searchedThrough = 0, pass.unindexedCount, pass.searchedThrough
 	indexer.credit -= pass.getWork() + (recurringWorkFactor-1)*(pass.updateWork+pass.selectionWork)
 	indexer.setRegionsLocked(next, regions)
 }

@@ -21,10 +21,10 @@ type indexingPass struct {
 	// backlogCount is the result of getBacklogLocked before the pass.
 	backlogCount int
 
-	// These start as the indexer's examinedThrough, unindexedCount and requestedSpans.
-	examinedThrough hlc.Timestamp
-	unindexedCount  int
-	spans           []keyspan.Span
+	// These start as the indexer's examinedThrough, searchedThrough, unindexedCount and requestedSpans.
+	examinedThrough, searchedThrough hlc.Timestamp
+	unindexedCount                   int
+	spans                            []keyspan.Span
 
 	results []indexedSpan
 	err     error
@@ -75,11 +75,13 @@ func (pass *indexingPass) indexSpans() {
 	pass.selectOutdatedRegions()
 	searchedCount := 0
 	if view.indexer.needsSearch(view, pass.unindexedCount) {
-		deleted, work := view.findDeletedSpans(view.indexer.getThreshold(regionDivisor))
-		pass.spans, pass.selectionWork = append(pass.spans, deleted...), pass.selectionWork+work
+		search := deletionSearch{view: view, minTombstoneCount: view.indexer.getThreshold(regionDivisor)}
+		// This replaces the searches that would have run, at their longest interval, if the tombstones had arrived slowly.
+		search.searchHistory(pass.searchedThrough, pass.unindexedCount/(view.indexer.getThreshold(searchDivisor)<<maxSearchBackoff)-1)
+		pass.spans, pass.selectionWork = append(pass.spans, search.spans...), pass.selectionWork+search.work
 		searchedCount, pass.unindexedCount = pass.unindexedCount, 0
 		view.indexer.emptySearchCount.Add(1)
-		if len(deleted) > 0 {
+		if len(search.spans) > 0 {
 			view.indexer.emptySearchCount.Store(0)
 		}
 	}
@@ -92,6 +94,8 @@ func (pass *indexingPass) indexSpans() {
 	}
 	if pass.isAtWorkLimit() { // A later pass continues the search's spans.
 		pass.unindexedCount += searchedCount
+	} else if searchedCount > 0 {
+		pass.searchedThrough = pass.builder.ValidThrough
 	}
 }
 

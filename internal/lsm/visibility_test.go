@@ -17,7 +17,9 @@ import (
 
 // indexedModel writes a few rows at a time, so that regions go through many updates. Other operations come between the steps of a pass.
 type indexedModel struct {
+	// fixture is the one of shards that maintenance and scans use.
 	*fixture
+	shards    []*fixture
 	random    *rand.Rand
 	reference referenceMap
 	pass      *indexingPass
@@ -45,7 +47,13 @@ func (model *indexedModel) drawCommit() (hlc.Timestamp, tombstone.RequestID) {
 
 func (model *indexedModel) applyVersion(version table.Entry) {
 	model.reference.versions[string(version.Key)] = append(model.reference.versions[string(version.Key)], version)
-	(&modelShard{tree: model.Tree}).applyEntries([]logEntry{{versions: []table.Entry{version}}})
+	model.applyEntry(logEntry{versions: []table.Entry{version}})
+}
+
+func (model *indexedModel) applyEntry(entry logEntry) {
+	for _, shard := range model.shards {
+		(&modelShard{tree: shard.Tree, span: shard.peekView().span}).applyEntries([]logEntry{entry})
+	}
 }
 
 func (model *indexedModel) writeVersions(isDelete bool) {
@@ -79,7 +87,7 @@ func (model *indexedModel) deleteRows() {
 		Cutoff: timestamp - 1 - hlc.Timestamp(model.random.IntN(2)*model.random.IntN(50)), Commit: timestamp,
 	}
 	model.reference.tombstones = append(model.reference.tombstones, added)
-	model.AddTombstones([]tombstone.Tombstone{added})
+	model.applyEntry(logEntry{tombstones: []tombstone.Tombstone{added}})
 }
 
 func (model *indexedModel) stepPass() {
@@ -94,7 +102,9 @@ func (model *indexedModel) stepPass() {
 		require.NoError(model.t, model.pass.err)
 		model.isIndexed = true
 	default:
-		model.updateView(func(next *View) { model.indexer.endPassLocked(next, model.pass) })
+		indexer := model.pass.view.indexer
+		indexer.tree.updateView(func(next *View) { indexer.endPassLocked(next, model.pass) })
+		model.engine.visibilityBudget.EvictExcess()
 		model.pass.view.Release()
 		model.pass = nil
 	}
@@ -120,7 +130,7 @@ func (model *indexedModel) checkScan() {
 	writtenAfter := hlc.Timestamp(random.IntN(2) * random.IntN(int(model.clock)))
 	startRow, endRow := random.IntN(model.keyCount)/2, model.keyCount-random.IntN(model.keyCount)/2
 	span := keyspan.Span{Start: makeSkippedKey(startRow), End: makeSkippedKey(endRow)}
-	expected := model.reference.scanRows(span, readTimestamp)
+	expected := model.reference.scanRows(span.Intersect(view.span), readTimestamp)
 	expected = slices.DeleteFunc(expected, func(visible row) bool { return visible.Timestamp <= writtenAfter })
 	isReverse := random.IntN(2) == 0
 	if isReverse {
@@ -140,6 +150,10 @@ func (model *indexedModel) checkScan() {
 }
 
 func TestIndexedScansMatchReferenceMap(t *testing.T) {
+	runIndexedModel(t, func(*indexedModel) []func() { return nil })
+}
+
+func runIndexedModel(t *testing.T, listExtraOperations func(*indexedModel) []func()) {
 	runSeeds(t, 1, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		options := Options{PageWorkLimit: 256, VisibilityBytes: []int64{8 << 10, 0, 0}[random.IntN(3)], SubmitTask: func(func()) {}}
@@ -147,11 +161,15 @@ func TestIndexedScansMatchReferenceMap(t *testing.T) {
 			fixture: newFixtureWithOptions(t, options), random: random, reference: referenceMap{versions: map[string][]table.Entry{}}, clock: 200,
 			keyCount: 10 << random.IntN(7), maxWidth: 1 << random.IntN(8), maxDelay: []int{0, 3, 40}[random.IntN(3)],
 		}
+		if model.shards = []*fixture{model.fixture}; seed%4 != 0 {
+			model.EnableIndexedOrigins()
+		}
 		operations := []func(){func() { model.writeVersions(false) }, model.stepPass, model.checkScan}
 		deleteKeys := func() { model.writeVersions(true) }
 		for _, operation := range []func(){operations[0], deleteKeys, model.loadRows, model.deleteRows, model.maintainTables, model.stepPass} {
 			operations = append(operations, slices.Repeat([]func(){operation}, random.IntN(4))...)
 		}
+		operations = append(operations, listExtraOperations(model)...)
 		for range 500 {
 			operations[random.IntN(len(operations))]()
 		}

@@ -2,12 +2,14 @@
 package membudget
 
 import (
+	"cmp"
 	"container/list"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// Budget evicts whole accounts, in CLOCK order. It is safe for concurrent use.
+// Budget shrinks the largest accounts first, and then evicts whole ones, in CLOCK order. It is safe for concurrent use.
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -22,13 +24,27 @@ func New(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
 // GetUsedBytes returns the sum of all accounts.
 func (budget *Budget) GetUsedBytes() int64 { return budget.usedBytes.Load() }
 
-// EvictExcess evicts accounts until the budget is within its limit. The caller holds no owner's mutex.
+// EvictExcess shrinks and evicts accounts until the budget is within its limit. The caller holds no owner's mutex.
 func (budget *Budget) EvictExcess() {
 	for budget.usedBytes.Load() > budget.limitBytes {
+		if slices.ContainsFunc(budget.listAccountsBySize(), func(account *Account) bool { return account.shrink() }) {
+			continue
+		}
 		if account := budget.selectEvictedAccount(); account != nil {
 			account.evict()
 		}
 	}
+}
+
+// listAccountsBySize returns the accounts that have memory, the largest first.
+func (budget *Budget) listAccountsBySize() (accounts []*Account) {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	for element := budget.accounts.Front(); element != nil; element = element.Next() {
+		accounts = append(accounts, element.Value.(*Account))
+	}
+	slices.SortStableFunc(accounts, func(left, right *Account) int { return cmp.Compare(right.byteCount, left.byteCount) })
+	return accounts
 }
 
 func (budget *Budget) selectEvictedAccount() *Account {
@@ -48,6 +64,7 @@ func (budget *Budget) selectEvictedAccount() *Account {
 // Account is one owner's share of a Budget.
 type Account struct {
 	budget *Budget
+	shrink func() bool
 	evict  func()
 	isUsed atomic.Bool
 
@@ -56,10 +73,10 @@ type Account struct {
 	byteCount int64
 }
 
-// JoinBudget must precede the other calls. evict drops the owner's cache and calls SetBytes(0).
-// It may run on any goroutine, also concurrently with itself.
-func (account *Account) JoinBudget(budget *Budget, evict func()) {
-	account.budget, account.evict = budget, evict
+// JoinBudget must precede the other calls. shrink drops some of the less valuable part of the owner's cache, or
+// returns false if none remains. evict drops all of the cache. Both call SetBytes, and may run on any goroutine, also concurrently.
+func (account *Account) JoinBudget(budget *Budget, shrink func() bool, evict func()) {
+	account.budget, account.shrink, account.evict = budget, shrink, evict
 }
 
 // MarkUsed spares the account from the next round of eviction.

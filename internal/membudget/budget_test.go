@@ -10,7 +10,7 @@ func TestUnusedAccountsAreEvictedFirst(t *testing.T) {
 	budget, accounts := New(25), make([]Account, 4)
 	var evicted []int
 	for index := range accounts {
-		accounts[index].JoinBudget(budget, func() {
+		accounts[index].JoinBudget(budget, func() bool { return false }, func() {
 			evicted = append(evicted, index)
 			accounts[index].SetBytes(0)
 		})
@@ -24,7 +24,7 @@ func TestUnusedAccountsAreEvictedFirst(t *testing.T) {
 
 func TestBudgetDoesNotRetainAnEmptyAccount(t *testing.T) {
 	budget, account := New(25), new(Account)
-	account.JoinBudget(budget, nil)
+	account.JoinBudget(budget, nil, nil)
 	account.SetBytes(10)
 	require.EqualValues(t, -10, account.SetBytes(0))
 	require.Zero(t, budget.GetUsedBytes())

@@ -105,6 +105,7 @@ func (table *resultTable) getStats() ResultStats {
 // stageSegments makes the sealed results, the seals and the delete threshold part of the tree's next checkpoint or split.
 func (machine *Machine) stageSegments() {
 	machine.tree.SetDeleteThreshold(machine.state.DeleteThreshold)
+	machine.selectTableFormat()
 	machine.tree.SetMetadataSegments(append(machine.results.sealed.listStoredSegments(), machine.state.listRuleSegments()...))
 	machine.results.mutex.Lock()
 	defer machine.results.mutex.Unlock()

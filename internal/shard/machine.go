@@ -115,6 +115,7 @@ func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults,
 	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
 	machine.state.SpanRules = rules.clipRules(decoded.Shard.GetKeySpan())
 	machine.reservations = indexReservations(machine.state.Prepared)
+	machine.selectTableFormat()
 	machine.publishState()
 	return machine
 }

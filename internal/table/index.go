@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -15,11 +16,13 @@ const (
 	// An index block ends at indexBlockBytes of unpacked records, if it has minIndexRecordCount.
 	indexBlockBytes      = 4 << 10
 	minIndexRecordCount  = 16
-	maxIndexBlockBytes   = minIndexRecordCount * (recordHeaderBytes + 2*MaxKeyBytes + firstKeyOffset)
+	maxIndexBlockBytes   = minIndexRecordCount * (recordHeaderBytes + 2*MaxKeyBytes + firstKeyOffset + originBytes)
 	largeBytesFieldBytes = 6
 	firstKeyOffset       = blockHandleBytes + largeBytesFieldBytes
 	// packedFieldCount is the number of varints in a packed record. Earlier encodings lack the last one or two.
 	packedFieldCount = 7
+	// packedOriginFlag is added to the last of those if one more follows: the highest timestamp less the highest origin.
+	packedOriginFlag = MaxKeyBytes + 1
 	// indexChunkBytes is the unit in which the packed index is read and cached.
 	indexChunkBytes = 32 << 10
 )
@@ -36,6 +39,12 @@ type childReference struct {
 	largeBytes int64
 	// firstKey is empty unless the child is a data block that follows a gap.
 	firstKey []byte
+	// maxOrigin is at least the origin of every version under the child, or zero if only maxTimestamp bounds those.
+	maxOrigin hlc.Timestamp
+}
+
+func (reference *childReference) hasOrigin() bool {
+	return reference.maxOrigin != 0 && reference.maxOrigin < reference.maxTimestamp
 }
 
 // getValueBytes returns the length of the unpacked record's value.
@@ -71,8 +80,9 @@ type packedBlock struct {
 	records                    []byte
 	recordCount, unpackedBytes int
 	last                       childReference
-	maxTimestamp               hlc.Timestamp
+	maxTimestamp, maxOrigin    hlc.Timestamp
 	largeBytes                 int64
+	hasOrigins                 bool
 }
 
 // indexLevel builds the index blocks of one level.
@@ -85,11 +95,19 @@ func (level *indexLevel) addReference(added childReference) {
 	packed := &(*level)[len(*level)-1]
 	last := &packed.last
 	sharedLength := GetCommonPrefixLength(last.key, added.key)
+	lastField := int64(len(added.firstKey))
+	if added.hasOrigin() {
+		lastField += packedOriginFlag
+	}
 	for _, field := range [packedFieldCount]int64{
 		int64(sharedLength), int64(len(added.key) - sharedLength), int64(added.maxTimestamp - last.maxTimestamp),
-		added.handle.offset - last.handle.getEnd(), added.handle.length, added.largeBytes, int64(len(added.firstKey)),
+		added.handle.offset - last.handle.getEnd(), added.handle.length, added.largeBytes, lastField,
 	} {
 		packed.records = binary.AppendVarint(packed.records, field)
+	}
+	if added.hasOrigin() {
+		packed.records = binary.AppendVarint(packed.records, int64(added.maxTimestamp-added.maxOrigin))
+		packed.unpackedBytes, packed.hasOrigins = packed.unpackedBytes+originBytes, true
 	}
 	packed.records = append(packed.records, added.key[sharedLength:]...)
 	if len(added.firstKey) > 0 {
@@ -100,7 +118,8 @@ func (level *indexLevel) addReference(added childReference) {
 	packed.unpackedBytes += recordHeaderBytes + len(added.key) + added.getValueBytes()
 	packed.largeBytes += added.largeBytes
 	packed.maxTimestamp = max(packed.maxTimestamp, added.maxTimestamp)
-	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle, added.largeBytes, nil}
+	packed.maxOrigin = max(packed.maxOrigin, cmp.Or(added.maxOrigin, added.maxTimestamp))
+	*last = childReference{key: append(last.key[:0], added.key...), maxTimestamp: added.maxTimestamp, handle: added.handle}
 }
 
 func (packed *packedBlock) isFull() bool {
@@ -109,7 +128,11 @@ func (packed *packedBlock) isFull() bool {
 
 // appendTo appends the block's payload and encoding.
 func (packed *packedBlock) appendTo(destination []byte) []byte {
-	return append(append(binary.AppendVarint(destination, int64(packed.unpackedBytes)), packed.records...), encodingPackedIndex)
+	encoding := byte(encodingPackedIndex)
+	if packed.hasOrigins {
+		encoding = encodingOriginIndex
+	}
+	return append(append(binary.AppendVarint(destination, int64(packed.unpackedBytes)), packed.records...), encoding)
 }
 
 // unpackIndex returns the records of a packed index block, in destination if they fit. Each has fieldCount varints.
@@ -128,6 +151,14 @@ func unpackIndex(destination, payload []byte, fieldCount int) ([]byte, error) {
 			}
 			payload = payload[length:]
 		}
+		var originDistance int64
+		var flags byte
+		if fields[6]&packedOriginFlag != 0 {
+			if originDistance, length = binary.Varint(payload); length <= 0 {
+				return nil, errInvalidPackedIndex
+			}
+			flags, payload = flagOrigin, payload[length:]
+		}
 		sharedLength, suffixLength := uint64(fields[0]), uint64(fields[1])
 		if sharedLength > uint64(len(last.key)) || suffixLength > min(uint64(len(payload)), MaxKeyBytes-sharedLength) ||
 			len(destination) >= int(unpackedBytes) {
@@ -139,7 +170,7 @@ func unpackIndex(destination, payload []byte, fieldCount int) ([]byte, error) {
 		if firstKeyLength != 0 {
 			valueBytes = firstKeyOffset + firstKeyLength
 		}
-		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, valueBytes)
+		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), flags, valueBytes)
 		keyOffset := len(destination)
 		destination = append(append(destination, last.key[:sharedLength]...), payload[:suffixLength]...)
 		last.key, payload = destination[keyOffset:], payload[suffixLength:]
@@ -156,6 +187,9 @@ func unpackIndex(destination, payload []byte, fieldCount int) ([]byte, error) {
 				return nil, errInvalidPackedIndex
 			}
 			destination, payload = append(append(destination, last.key[:prefixLength]...), payload[length:end]...), payload[end:]
+		}
+		if flags != 0 {
+			destination = binary.LittleEndian.AppendUint64(destination, uint64(last.maxTimestamp)-uint64(originDistance))
 		}
 	}
 	return destination, nil

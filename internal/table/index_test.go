@@ -78,8 +78,8 @@ func TestScansDoNotEvictTheIndex(t *testing.T) {
 
 func FuzzUnpackIndex(f *testing.F) {
 	var level indexLevel
-	level.addReference(childReference{[]byte("key1"), 7, blockHandle{0, 100}, 0, nil})
-	level.addReference(childReference{[]byte("key2"), 5, blockHandle{120, 100}, 9000, nil})
+	level.addReference(childReference{[]byte("key1"), 7, blockHandle{0, 100}, 0, nil, 0})
+	level.addReference(childReference{[]byte("key2"), 5, blockHandle{120, 100}, 9000, nil, 0})
 	encoded := level[0].appendTo(nil)
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, payload []byte) {

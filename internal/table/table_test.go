@@ -120,7 +120,7 @@ func TestSkipHiddenReadsFewBlocks(t *testing.T) {
 		cursor := openCursor(writeTable(t, store, 1, entries), keyspan.Span{}, mode)
 		cursor.Next()
 		cursor.Next()
-		cursor.SkipHidden(interval, 1<<30)
+		cursor.SkipHidden(tombstone.HiddenSet{Interval: interval, Cutoff: 1 << 30, CommitBound: 1<<30 + 1})
 		last := map[Mode]*Entry{ModeForward: &entries[len(entries)-1], ModeReverse: &entries[0]}[mode]
 		actual, err := readRecords(cursor)
 		require.NoError(t, err)

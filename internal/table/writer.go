@@ -41,8 +41,10 @@ type Writer struct {
 	collector     propertyCollector
 	compression   Compression
 	isOverwriting bool
-	sampler       spaceSampler
-	gaps          gapDetector
+	// indexesOrigins is constant, because a block's highest origin must cover all of its entries.
+	indexesOrigins bool
+	sampler        spaceSampler
+	gaps           gapDetector
 	// reviser is nil unless the table is a revision.
 	reviser *reviser
 	// unindexed describes the last data block. It has a handle from when that is stored until the next key is known.
@@ -61,6 +63,10 @@ type Writer struct {
 	writtenBytes int64
 	err          error
 }
+
+// EnableIndexedOrigins makes the indexes of later tables store the origins of loaded versions, by which SkipHidden omits
+// their blocks. It follows the gate version.IndexedOrigins.
+func (store *Store) EnableIndexedOrigins() { store.indexesOrigins.Store(true) }
 
 // CreateTable starts a table. The caller ends it with Finish or Abort.
 func (store *Store) CreateTable(number Number, id ID, compression Compression) (*Writer, error) {
@@ -91,7 +97,10 @@ func (store *Store) OverwriteTable(obsolete, number Number, id ID, compression C
 
 func (store *Store) newWriter(number Number, id ID, file env.File, compression Compression) *Writer {
 	buffers := writerBufferPool.Get().(*writerBuffers)
-	return &Writer{writerBuffers: buffers, store: store, number: number, id: id, file: file, compression: compression}
+	return &Writer{
+		writerBuffers: buffers, store: store, number: number, id: id, file: file, compression: compression,
+		indexesOrigins: store.indexesOrigins.Load(),
+	}
 }
 
 // Add appends entry, which must sort after the previous one.
@@ -111,6 +120,9 @@ func (writer *Writer) observeEntry(entry *Entry) {
 		writer.indexLastBlock(entry.Key)
 	}
 	reference.maxTimestamp = max(reference.maxTimestamp, entry.Timestamp)
+	if writer.indexesOrigins {
+		reference.maxOrigin = max(reference.maxOrigin, entry.GetOrigin())
+	}
 	if isNewKey := writer.collector.addEntry(entry); isNewKey {
 		if writer.hashes = append(writer.hashes, hashKey(entry.Key)); len(writer.hashes) == filterKeyCount {
 			writer.finishFilterBlock()
@@ -125,7 +137,7 @@ func (writer *Writer) indexLastBlock(nextKey []byte) {
 		reference.key = shortenSeparator(reference.key, nextKey)
 	}
 	writer.index.addReference(*reference)
-	reference.handle, reference.maxTimestamp, reference.firstKey = blockHandle{}, 0, reference.firstKey[:0]
+	reference.handle, reference.maxTimestamp, reference.maxOrigin, reference.firstKey = blockHandle{}, 0, 0, reference.firstKey[:0]
 	if followsGap {
 		reference.firstKey, writer.gaps.prefix = append(reference.firstKey, nextKey...), writer.gaps.prefix[:0]
 	}
@@ -253,7 +265,7 @@ func (writer *Writer) storeIndex() (end footer) {
 		for _, packed := range level {
 			encoded = packed.appendTo(encoded[:0])
 			end.root = writer.storeEncodedBlock(encoded)
-			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root, packed.largeBytes, nil})
+			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root, packed.largeBytes, nil, packed.maxOrigin})
 		}
 		if end.height++; len(level) == 1 {
 			end.indexBytes = end.root.offset - startOffset

@@ -44,14 +44,14 @@ func (index *Index) CountAfter(committedAfter hlc.Timestamp) (count int) {
 	return count
 }
 
-// SampleSpans passes the spans of about sampleCount tombstones to visit, each with the number that it represents. They alias the index.
-func (index *Index) SampleSpans(sampleCount int, visit func(span keyspan.Span, weight int)) {
+// SampleTombstones passes about sampleCount tombstones to visit, each with the number that it represents. Their keys alias the index.
+func (index *Index) SampleTombstones(sampleCount int, visit func(sampled Tombstone, weight int)) {
 	const multiplier = 2654435761 // It keeps the choice from aliasing with periodic deletes.
 	stratumSize := 1 + index.GetCount()/sampleCount
 	for _, level := range index.getLevels() {
 		for start := 0; level != nil && start < len(level.records); start += stratumSize {
 			weight := min(stratumSize, len(level.records)-start)
-			visit(level.getTombstone(&level.records[start+(start*multiplier>>16)%weight]).Span, weight)
+			visit(level.getTombstone(&level.records[start+(start*multiplier>>16)%weight]), weight)
 		}
 	}
 }

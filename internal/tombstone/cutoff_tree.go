@@ -36,6 +36,8 @@ type node struct {
 	updates []update
 	// snapshots[i] is the state after updates[:(i+1)*snapshotInterval].
 	snapshots []slotCutoffs
+	// runs[depth][i] is the state after only the ith run of getRunLength(depth) updates.
+	runs [][]slotCutoffs
 	// latest is the state after all updates.
 	latest slotCutoffs
 }
@@ -82,6 +84,7 @@ func buildCutoffTree(records []record, leafCount int) cutoffTree {
 	for _, nodes := range tree.tiers {
 		for position := range nodes {
 			nodes[position].replayUpdates()
+			nodes[position].buildRuns()
 		}
 	}
 	tree.ceilings = make([]hlc.Timestamp, len(tree.tiers[0]))
@@ -111,16 +114,20 @@ func visitSlotRanges(record *record, visit func(tier, start, end int)) {
 	}
 }
 
+func (cutoffs *slotCutoffs) applyUpdate(applied update) {
+	slots := cutoffs[applied.startSlot:applied.endSlot]
+	for slot, cutoff := range slots {
+		slots[slot] = max(cutoff, applied.cutoff)
+	}
+}
+
 // replayUpdates derives the node's other fields from its updates.
 func (node *node) replayUpdates() {
 	for position, update := range node.updates {
 		if position > 0 && position%snapshotInterval == 0 {
 			node.snapshots = append(node.snapshots, node.latest)
 		}
-		slots := node.latest[update.startSlot:update.endSlot]
-		for slot, cutoff := range slots {
-			slots[slot] = max(cutoff, update.cutoff)
-		}
+		node.latest.applyUpdate(update)
 		node.lastCommit, node.maxCutoff = update.commit, max(node.maxCutoff, update.cutoff)
 	}
 }

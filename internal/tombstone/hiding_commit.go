@@ -22,6 +22,8 @@ func (index *Index) FindHidingCommit(key []byte, origin, commit, readTimestamp h
 type HidingCursor struct {
 	levelCount int
 	levels     [maxLevelCount]hidingPosition
+	// laterStepCount counts the runs of updates that the searches for loaded versions have read.
+	laterStepCount int
 }
 
 // hidingPosition is a leaf of a level, or -1, with its end and its latest cutoff.
@@ -57,7 +59,7 @@ func (cursor *HidingCursor) FindHidingCommit(key []byte, origin, commit hlc.Time
 			position.leafEnd, position.cutoff = level.getBound(position.leaf+1), level.tree.getLatestCutoff(position.leaf)
 		}
 		if CoversVersion(position.cutoff, origin) {
-			lowest = min(lowest, level.tree.findHidingCommit(position.leaf, origin, commit))
+			lowest = min(lowest, level.tree.findHidingCommit(position.leaf, origin, commit, &cursor.laterStepCount))
 		}
 	}
 	return lowest

@@ -8,40 +8,66 @@ import (
 )
 
 // laterCutoff is the result of Cursor.SeekLater for every key in interval and every committedAfter in [from, until).
+// Unless cutoff is zero, a tombstone over interval has it and commits at or above until.
 type laterCutoff struct {
 	cutoff, from, until hlc.Timestamp
 	interval            keyspan.Span
 }
 
-// SeekLater is Seek for the tombstones with a commit timestamp above committedAfter. Unless the last result
-// applies, its time is linear in those near key. It does not change the result of GetInterval.
+// SeekLater is Seek for the tombstones with a commit timestamp above committedAfter. Its time is
+// logarithmic in their number. It does not change the result of GetInterval.
 func (cursor *Cursor) SeekLater(key []byte, committedAfter hlc.Timestamp) hlc.Timestamp {
 	later := &cursor.later
 	if later.from <= committedAfter && committedAfter < later.until && later.interval.ContainsKey(key) {
 		return later.cutoff
 	}
+	*later = cursor.searchLater(key, committedAfter, false)
+	return later.cutoff
+}
+
+// isCoveredLater reports whether the result of SeekLater covers origin. Like findCeiling, it first bounds the results
+// of a whole tier-0 node, which serves a scan of visible rows for up to fanout leaves.
+func (cursor *Cursor) isCoveredLater(key []byte, origin, committedAfter hlc.Timestamp) bool {
+	ceiling := &cursor.laterCeiling
+	if ceiling.until == 0 || committedAfter < ceiling.from || !ceiling.interval.ContainsKey(key) {
+		*ceiling = cursor.searchLater(key, committedAfter, true)
+	}
+	return CoversVersion(ceiling.cutoff, origin) && CoversVersion(cursor.SeekLater(key, committedAfter), origin)
+}
+
+// searchLater returns the result of SeekLater, or if isCeiling is set the highest one of any leaf in the tier-0 nodes of key.
+func (cursor *Cursor) searchLater(key []byte, committedAfter hlc.Timestamp, isCeiling bool) laterCutoff {
 	cursor.searchCount++
-	*later = laterCutoff{from: committedAfter, until: hlc.MaxTimestamp}
+	later := laterCutoff{from: committedAfter, until: hlc.MaxTimestamp}
 	for position := range cursor.levelCount {
 		level := cursor.levels[position].level
-		if level.records[len(level.records)-1].commit <= committedAfter {
+		if level.getLastCommit() <= committedAfter {
 			continue
 		}
 		leaf := level.findLeaf(key, 0, level.getLeafCount())
-		later.interval = later.interval.Intersect(keyspan.Span{Start: level.getBound(leaf), End: level.getBound(leaf + 1)})
+		startLeaf, endLeaf := leaf, leaf+1
+		if isCeiling {
+			startLeaf, endLeaf = leaf/fanout*fanout, min((leaf/fanout+1)*fanout, level.getLeafCount())
+		}
+		later.interval = later.interval.Intersect(keyspan.Span{Start: level.getBound(startLeaf), End: level.getBound(endLeaf)})
 		for tier := range level.tree.tiers {
-			updates, slot := level.tree.listLaterUpdates(tier, leaf, max(later.cutoff, 1), committedAfter)
-			for _, update := range updates {
-				if update.commit > cursor.readTimestamp {
-					break
+			node, slot := level.tree.getSlot(tier, leaf)
+			if isCeiling && tier == 0 {
+				slot = anySlot
+			} else if node.latest[slot] < max(later.cutoff, 1) {
+				continue
+			}
+			end := node.countUpdatesThrough(cursor.readTimestamp)
+			for first := node.countUpdatesThrough(committedAfter); first < end; cursor.laterStepCount++ {
+				cutoff, length := node.getRun(first, end-first, slot)
+				if cutoff != 0 && cutoff >= later.cutoff { // The update with that cutoff is not before the first one of its run.
+					later.cutoff, later.until = cutoff, node.updates[first].commit
 				}
-				if update.containsSlot(slot) && update.cutoff >= later.cutoff {
-					later.cutoff, later.until = update.cutoff, update.commit
-				}
+				first += length
 			}
 		}
 	}
-	return later.cutoff
+	return later
 }
 
 // GetLaterInterval is GetInterval for the last SeekLater.
@@ -51,30 +77,31 @@ func (update *update) containsSlot(slot uint8) bool {
 	return update.startSlot <= slot && slot < update.endSlot
 }
 
-// listLaterUpdates returns the slot of leaf in tier, and the updates of its node above committedAfter.
-// It returns none if no update of that slot covers origin.
-func (tree *cutoffTree) listLaterUpdates(tier, leaf int, origin, committedAfter hlc.Timestamp) (_ []update, slot uint8) {
+// getSlot returns the node and slot of leaf in tier.
+func (tree *cutoffTree) getSlot(tier, leaf int) (_ *node, slot uint8) {
 	position := leaf >> (tier * fanoutBits)
-	node, slot := &tree.tiers[tier][position/fanout], uint8(position%fanout)
-	if node.lastCommit <= committedAfter || !CoversVersion(node.latest[slot], origin) {
-		return nil, slot
-	}
-	first := sort.Search(len(node.updates), func(index int) bool { return node.updates[index].commit > committedAfter })
-	return node.updates[first:], slot
+	return &tree.tiers[tier][position/fanout], uint8(position % fanout)
 }
 
 // findHidingCommit returns the lowest commit timestamp of a tombstone over leaf that hides a version, or hlc.MaxTimestamp.
-func (tree *cutoffTree) findHidingCommit(leaf int, origin, commit hlc.Timestamp) hlc.Timestamp {
+// It adds the runs that it reads to *stepCount.
+func (tree *cutoffTree) findHidingCommit(leaf int, origin, commit hlc.Timestamp, stepCount *int) hlc.Timestamp {
 	lowest := tree.findFirstCommit(leaf, origin)
 	if lowest > commit {
 		return lowest
 	}
 	lowest = hlc.MaxTimestamp
 	for tier := range tree.tiers {
-		updates, slot := tree.listLaterUpdates(tier, leaf, origin, commit)
-		for _, update := range updates {
-			if update.containsSlot(slot) && CoversVersion(update.cutoff, origin) {
-				lowest = min(lowest, update.commit)
+		node, slot := tree.getSlot(tier, leaf)
+		if !CoversVersion(node.latest[slot], origin) {
+			continue
+		}
+		for first, maxLength := node.countUpdatesThrough(commit), len(node.updates); first < len(node.updates); *stepCount++ {
+			cutoff, length := node.getRun(first, min(maxLength, len(node.updates)-first), slot)
+			if !CoversVersion(cutoff, origin) {
+				first += length
+			} else if maxLength = length - 1; maxLength == 0 { // Otherwise the search descends into the run.
+				lowest = min(lowest, node.updates[first].commit)
 				break
 			}
 		}

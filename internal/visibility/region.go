@@ -103,22 +103,30 @@ func JoinRegions(left, right *Region) *Region {
 
 // LimitMemory returns the region without as much of its oldest history as maxBytes requires, or nil if its latest groups exceed that.
 func (region *Region) LimitMemory(maxBytes int64) *Region {
-	for region.GetMemoryBytes() > maxBytes {
-		var ends []hlc.Timestamp
-		for _, reference := range region.segments {
-			for _, lifetime := range reference.lifetimes {
-				if lifetime.until <= region.ValidThrough {
-					ends = append(ends, lifetime.until)
-				}
-			}
-		}
-		if len(ends) == 0 {
-			return nil
-		}
-		slices.Sort(ends)
-		region = region.removeHistory(max(ends[len(ends)/3], region.ValidFrom))
+	for region != nil && region.GetMemoryBytes() > maxBytes {
+		region = region.RemoveOldestHistory()
 	}
 	return region
+}
+
+// RemoveOldestHistory returns the region without at least a third of the groups that are no longer visible, or nil if it has none.
+func (region *Region) RemoveOldestHistory() *Region {
+	var ends []hlc.Timestamp
+	for _, reference := range region.segments {
+		if reference.minUntil > region.ValidThrough {
+			continue
+		}
+		for _, lifetime := range reference.lifetimes {
+			if lifetime.until <= region.ValidThrough {
+				ends = append(ends, lifetime.until)
+			}
+		}
+	}
+	if len(ends) == 0 {
+		return nil
+	}
+	slices.Sort(ends)
+	return region.removeHistory(max(ends[len(ends)/3], region.ValidFrom))
 }
 
 func (region *Region) removeHistory(validFrom hlc.Timestamp) *Region {

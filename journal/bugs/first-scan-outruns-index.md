@@ -1,6 +1,6 @@
 # The first scan after a restart or split precedes the visibility index
 
-State: open
+State: fixed
 
 **Found by:** a model tester of storage.
 
@@ -10,6 +10,16 @@ against about 1 ms without the deletes. Five seconds later it was fast.
 **Cause:** A split discards the regions of the shard that keeps its ID, and a start builds only 16 steps for each tombstone. The background builds the
 rest, and reads do not wait for it.
 
-**Fix:** None was tried. A split could clip the regions, and a node could lead only once the spans that its search has found are indexed.
+**Fix:** Both halves of a split keep their parts of the regions. A group that crosses the split key is left out, because dividing it needs its rows.
+A start indexes all spans that its search finds before the node serves. A leader's burst of deletes, a promotion, a split, a merge and a snapshot
+wait for 512 steps for each tombstone instead of 16. The end of a merge searches again, because the copy's tombstones precede its rows.
+A compaction that moved a loaded version to its origin discarded all regions too. It now moves none within them.
 
-**Test:** The expected failure `TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground` in `internal/lsm`.
+Those five wait for at most about 8 million hidden versions, so that a promotion stays within its 10 s. A larger span that the replica has not indexed yet is
+finished in the background, and [a scan can still precede that](large-span-outruns-index.md).
+
+**Test:** `TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground`, `TestSplitDoesNotReadTheIndexedRowsAgain`, `TestCompactionThatRewritesLoadedRowsKeepsTheIndex` and
+`TestOnlyAStartIndexesWithoutABound` in
+`internal/lsm`. `TestIndexedScansMatchReferenceMapAcrossSplitsMergesAndUndos` compares the rows. On real processes the ratios were 1.2 after splits and 0.9 after restarts.
+
+**Cost:** A node with 10,000,000 such rows was ready after 2.2 to 2.4 s instead of 1.3 to 1.6 s (one run each, on a busy machine). It indexes its shards one after another.

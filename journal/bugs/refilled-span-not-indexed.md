@@ -1,6 +1,6 @@
 # A purged span with new rows is not indexed after a restart or split
 
-State: open
+State: fixed
 
 **Found by:** a model tester of storage.
 
@@ -9,6 +9,11 @@ at a timestamp before the new rows was 60 to 160 times slower than without the d
 
 **Cause:** The index is not stored, and the search for spans to rebuild judges the state at the shard's last tombstone. There the span looks live.
 
-**Fix:** None was tried. The search could judge a span at the commits of its own tombstones.
+**Fix:** A search that follows many tombstones at once, as after a restart, also judges the samples at earlier commits: one for every 1,024 tombstones
+since the last search. Those are the states that it would have seen if the tombstones had arrived slowly. A split now [keeps the index](first-scan-outruns-index.md).
+Judging a span at its own last tombstone was rejected on paper: one later retention purge over it would hide it again.
 
-**Test:** The expected failure `TestFirstHistoricalScanOfARefilledSpanIsCheap` in `internal/lsm`.
+**Test:** `TestFirstHistoricalScanOfARefilledSpanIsCheap` in `internal/lsm`, also with later purges over the span. On real processes the ratios were 1.0
+after splits and 0.9 after restarts.
+
+**Cost:** Half a step for each sample and earlier commit. A start indexes spans that only historical scans need.

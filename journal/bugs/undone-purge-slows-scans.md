@@ -1,6 +1,6 @@
 # After an undo, each lookup of a restored row walks the later tombstones
 
-State: open
+State: fixed
 
 **Found by:** a model tester of storage.
 
@@ -11,7 +11,12 @@ to 17 times slower, and a count took 15.8 s instead of 30 ms. With 500,000 such 
 **Cause:** For a loaded row under an earlier cutoff, `Cursor.SeekLater` and `findHidingCommit` walk every later update of the tree's nodes. Scans call
 the former. The latter builds the visibility index, where the walk does not count as work, and a leader's apply waits for that pass.
 
-**Fix:** None was tried. Each node could keep the highest cutoff of every suffix of its updates, and a pass should count the search.
+**Fix:** A node keeps the highest cutoffs of aligned runs of 64, 512, 4,096 and more updates, so both searches are logarithmic. Maxima of suffixes
+would not serve a read that precedes the last tombstone. `IsCoveredAfter` had a linear walk of its own, and now uses the same search.
+With that alone a count of the restored rows still took 5 to 9 times as long, so a scan first bounds the later cutoffs of 64 leaves at once.
 
-**Test:** The expected failure `TestLookupOfARestoredRowIsNotLinearInTheLaterTombstones` in `internal/tombstone`. It counts the updates that both
-functions walk.
+**Test:** `TestLookupOfARestoredRowIsNotLinearInTheLaterTombstones` in `internal/tombstone` counts steps behind 5,000 and 50,000 tombstones.
+`TestSearchesOfLaterTombstonesMatchALinearSearch` compares the results. On real processes, scans took at most 1.1 times as long as without the
+range deletes, a count 1.8 times and a multi-get 2.3 times. The promotion took 0.8 s.
+
+**Cost:** About 9 bytes for each update, in the nodes that have 64 or more.
