@@ -1,18 +1,26 @@
 package lsm
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // minFreedFraction is the part of a tree from which a higher GC threshold is worth a log entry and a checkpoint.
 const minFreedFraction = 0.02
 
+// minTableGarbageFraction is the part of a single table from which it is worth those too.
+const minTableGarbageFraction = 0.5
+
 // rawToStoredRatio is the typical compression, by which the bytes of tables compare with those of write buffers.
 const rawToStoredRatio = 2
 
 // FreesSpace reports whether raising the GC threshold from current to next would make garbage of at least
-// minFreedFraction of the tree's keys and values, and of at least minBytes. It does no I/O.
+// minFreedFraction of the tree's keys and values, or take a table to minTableGarbageFraction. The garbage must exceed minBytes.
+// It does no I/O.
 func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	view := tree.peekView()
 	if view == nil || next <= current {
@@ -42,6 +50,11 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 			share := float64(sample.Weight) / float64(live.file.SpaceWeight)
 			addSample(sample.Sample, live.getShadowedFrom(index), share*rawToStoredRatio*float64(live.file.StoredBytes))
 		}
+		if fraction := live.estimateGarbageFraction(view.span, &after, next); fraction >= minTableGarbageFraction &&
+			fraction*rawToStoredRatio*float64(live.file.StoredBytes) > float64(minBytes) &&
+			live.estimateGarbageFraction(view.span, &before, current) < minTableGarbageFraction {
+			return true
+		}
 	}
 	// Another replica may have flushed the rows that are in this one's buffers.
 	for _, buffer := range view.buffers {
@@ -54,6 +67,17 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	}
 	freedBytes += max(shadowedBytes, deletes.getFraction()*totalBytes)
 	return freedBytes > max(minFreedFraction*totalBytes, float64(minBytes))
+}
+
+// estimateGarbageFraction returns the part of the table that is outside span, or hidden or shadowed at the timestamp of tombstones.
+func (live liveTable) estimateGarbageFraction(span keyspan.Span, tombstones *tombstone.Cursor, timestamp hlc.Timestamp) float64 {
+	var weight int64
+	for index, sample := range live.file.SpaceSamples {
+		if !span.ContainsKey(sample.Key) || live.getShadowedFrom(index) <= timestamp || tombstones.IsHidden(sample.Key, sample.Origin, sample.Timestamp) {
+			weight += int64(sample.Weight)
+		}
+	}
+	return float64(weight) / float64(live.file.SpaceWeight)
 }
 
 // deleteRatio estimates the fraction of the puts that the point deletes in (after, through] remove.
@@ -72,7 +96,8 @@ func (ratio *deleteRatio) getFraction() float64 {
 }
 
 // selectReclamation returns the table with the most garbage for its size, or else all tables that reach the GC threshold
-// if enough of their bytes are shadowed. outputBytes estimates the result, and is at most options.MaxReclamationBytes.
+// if enough of their bytes are shadowed, or else the result of selectShadowedTable.
+// outputBytes estimates the result, and is at most options.MaxReclamationBytes.
 func (current *version) selectReclamation(options PlanOptions) (inputs []liveTable, outputBytes int64) {
 	bestFraction := options.MinReclaimedFraction
 	if bestFraction == 0 {
@@ -81,10 +106,7 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 	oldTables := current.listOldTables()
 	var totalLiveBytes, shadowedBytes int64
 	for index, live := range oldTables {
-		liveBytes, fraction := live.file.FileBytes-live.garbageBytes, float64(live.garbageBytes)/float64(live.file.FileBytes)
-		if !options.IsDiskFull { // The next erasure merges a fragmented table anyway.
-			fraction -= float64(live.getFragmentedBytes()) / float64(live.file.FileBytes)
-		}
+		liveBytes, fraction := live.file.FileBytes-live.garbageBytes, live.getReclaimedFraction(0, options)
 		single := oldTables[index : index+1]
 		if fraction >= bestFraction && current.mayOutputFit(single, liveBytes, options) {
 			inputs, outputBytes, bestFraction = single, liveBytes, fraction
@@ -96,7 +118,46 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 		current.mayOutputFit(oldTables, mergedBytes, options) {
 		return oldTables, mergedBytes
 	}
+	if inputs == nil {
+		return current.selectShadowedTable(oldTables, options)
+	}
 	return inputs, outputBytes
+}
+
+// selectShadowedTable is selectReclamation for one of oldTables whose garbage includes overwritten and point-deleted
+// rows, with the tables that shadow those. Point deletes do not count, because they stay while an older table does.
+func (current *version) selectShadowedTable(oldTables []liveTable, options PlanOptions) (inputs []liveTable, outputBytes int64) {
+	bestFraction := options.MinReclaimedFraction
+	for _, live := range oldTables {
+		samples, shadowedBytes := current.listShadowedPuts(live)
+		fraction := live.getReclaimedFraction(shadowedBytes, options)
+		if shadowedBytes == 0 || fraction < bestFraction {
+			continue
+		}
+		merged, mergedBytes := []liveTable(nil), -shadowedBytes
+		for _, other := range oldTables {
+			mayShadow := func(index int) bool {
+				shadowedFrom, file := live.getShadowedFrom(index), other.file
+				return file.MinTimestamp <= shadowedFrom && shadowedFrom <= file.MaxTimestamp && file.Span.ContainsKey(live.file.SpaceSamples[index].Key)
+			}
+			if other.file == live.file || slices.ContainsFunc(samples, mayShadow) {
+				merged, mergedBytes = append(merged, other), mergedBytes+other.file.FileBytes-other.garbageBytes
+			}
+		}
+		if current.mayOutputFit(merged, mergedBytes, options) {
+			inputs, outputBytes, bestFraction = merged, mergedBytes, fraction
+		}
+	}
+	return inputs, outputBytes
+}
+
+// getReclaimedFraction returns the part of the file that a rewrite frees, if it drops shadowedBytes beyond garbageBytes.
+func (live liveTable) getReclaimedFraction(shadowedBytes int64, options PlanOptions) float64 {
+	reclaimedBytes := live.garbageBytes + shadowedBytes
+	if !options.IsDiskFull { // The next erasure merges a fragmented table anyway.
+		reclaimedBytes -= live.getFragmentedBytes()
+	}
+	return float64(reclaimedBytes) / float64(live.file.FileBytes)
 }
 
 // reclamationKey identifies the inputs that selectReclamation has returned for one version.

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A write buffer that grows by more than maxSearchedGrowth entries between two plans is searched once it is a table.
+	// A write buffer that grows by more than maxSearchedGrowth entries between two plans is searched once it is a
+	// table, unless it has new point deletes.
 	maxSearchedGrowth = 1024
 	// maxShadowingVersionCount bounds the versions of one key that a search reads in one table.
 	maxShadowingVersionCount = 256
@@ -54,6 +55,17 @@ func (current *version) estimateShadowedBytes(live liveTable) int64 {
 	return live.file.StoredBytes * weight / live.file.SpaceWeight
 }
 
+// listShadowedPuts returns the indexes of the space samples of live that are puts and shadowed at the GC threshold, and their bytes.
+func (current *version) listShadowedPuts(live liveTable) (indexes []int, byteCount int64) {
+	var weight int64
+	for _, index := range live.visibleSamples {
+		if sample := &live.file.SpaceSamples[index]; !sample.IsDelete && live.getShadowedFrom(int(index)) <= current.gcThreshold {
+			indexes, weight = append(indexes, int(index)), weight+int64(sample.Weight)
+		}
+	}
+	return indexes, live.file.StoredBytes * weight / live.file.SpaceWeight
+}
+
 // shadowSearch finds the samples of a tree's tables that point deletes and overwrites shadow. Whoever sets isPending owns the other fields.
 type shadowSearch struct {
 	isPending atomic.Bool
@@ -61,6 +73,8 @@ type shadowSearch struct {
 	searched []*sampleShadows
 	// These are the entries of the last write buffer at the last plan and the last search. A flush also changes the tables.
 	plannedCount, searchedCount int
+	// plannedDeleteCount is the part of plannedCount that is point deletes.
+	plannedDeleteCount uint64
 }
 
 // PlanShadowSearch returns a background task that finds which of the tree's space is taken by overwritten or point-deleted
@@ -70,10 +84,10 @@ func (tree *Tree) PlanShadowSearch() func() {
 	if view == nil || len(view.tables) == 0 || !search.isPending.CompareAndSwap(false, true) {
 		return nil
 	}
-	_, references := view.buffers[len(view.buffers)-1].listRecords()
-	includesBuffer := len(references)-search.plannedCount <= maxSearchedGrowth
-	search.plannedCount = len(references)
-	if !slices.ContainsFunc(view.tables, search.isNew) && (!includesBuffer || len(references) == search.searchedCount) {
+	entryCount, deletes := view.buffers[len(view.buffers)-1].getCounts()
+	includesBuffer := int(entryCount)-search.plannedCount <= maxSearchedGrowth || deletes.Count > search.plannedDeleteCount
+	search.plannedCount, search.plannedDeleteCount = int(entryCount), deletes.Count
+	if !slices.ContainsFunc(view.tables, search.isNew) && (!includesBuffer || search.plannedCount == search.searchedCount) {
 		search.isPending.Store(false)
 		return nil
 	}
