@@ -32,6 +32,13 @@ func (client *Client) GetTimestamp(ctx context.Context, spans ...Span) (Timestam
 	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, converted, startTime, done) })
 }
 
+// GetLoadTimestamp is GetTimestamp for all keys that the user may load, which needs read and write. It fails with
+// ErrPermissionDenied if there are none. So does a node before 0.11.0, unless the user may read every key.
+func (client *Client) GetLoadTimestamp(ctx context.Context) (Timestamp, error) {
+	startTime, query := client.getTime(), &pb.GetTimestampRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.Span{})}, ClipsToLoadableKeys: true}
+	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.sendTimestampRequest(ctx, query, startTime, done) })
+}
+
 // cutoffRequest takes the first answer of several calls, if it arrives in time.
 type cutoffRequest struct {
 	client    *Client
@@ -43,16 +50,23 @@ type cutoffRequest struct {
 
 // requestTimestamp counts Options.CutoffTimeout from startTime, when the caller's call began.
 func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, startTime time.Duration, done func(Timestamp, error)) {
+	// The caller may reuse spans before the other nodes are asked.
+	query := new(pb.GetTimestampRequest)
+	for _, span := range spans {
+		query.Spans = append(query.Spans, proto.CloneOf(span))
+	}
+	client.sendTimestampRequest(ctx, query, startTime, done)
+}
+
+// sendTimestampRequest is requestTimestamp for a query that it takes over.
+func (client *Client) sendTimestampRequest(ctx context.Context, query *pb.GetTimestampRequest, startTime time.Duration, done func(Timestamp, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	cutoff := &cutoffRequest{client: client, startTime: startTime, cancel: cancel, done: done}
-	// The caller may reuse spans before the other nodes are asked.
-	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout)}}
-	for _, span := range spans {
-		request.GetTimestamp.Spans = append(request.GetTimestamp.Spans, proto.CloneOf(span))
-	}
+	query.CutoffTimeoutNanoseconds = uint64(client.options.CutoffTimeout)
+	request := &pb.Request{GetTimestamp: query}
 	var first keyspan.Span
-	if len(spans) > 0 {
-		first.Start = request.GetTimestamp.Spans[0].Start
+	if len(query.Spans) > 0 {
+		first.Start = query.Spans[0].Start
 	}
 	askNode := func(preferred *connection) error {
 		call, err := client.newCall(ctx, request, first)

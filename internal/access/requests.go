@@ -49,6 +49,10 @@ func (gate *Gate) ServeClient(request *pb.Request, respond func(*pb.Response), s
 		serve(request, respond)
 		return
 	}
+	if request.GetTimestamp.GetClipsToLoadableKeys() {
+		gate.serveLoadCutoff(request, respond, serve)
+		return
+	}
 	gate.authorizeRequest(user, request, func(failure *pb.Error) {
 		finish := func(response *pb.Response) { respond(gate.clipResponse(user, request, response)) }
 		switch {
@@ -64,6 +68,29 @@ func (gate *Gate) ServeClient(request *pb.Request, respond func(*pb.Response), s
 		default:
 			serve(request, finish)
 		}
+	})
+}
+
+// serveLoadCutoff is ServeClient for a cutoff of the keys that the user may load. It needs the current roles: old ones could
+// omit a span for which a later load is authorized.
+func (gate *Gate) serveLoadCutoff(request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {
+	startTime := gate.options.Loop.GetMonotonicTime()
+	gate.RefreshRoles(func(refreshFailure *pb.Error) {
+		clipped := proto.CloneOf(request)
+		policy, failure := gate.GetPolicy(request.Principal)
+		if failure == nil && refreshFailure != nil {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "read the current roles: %s", refreshFailure.Message)
+		}
+		if failure == nil {
+			clipped.GetTimestamp.Spans, failure = policy.ClipToLoadableKeys(request.Principal, request.GetTimestamp.Spans)
+		}
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		clipped.GetTimestamp.ClipsToLoadableKeys = false
+		clipped.ShortenCutoffTimeout(gate.options.Loop.GetMonotonicTime() - startTime)
+		gate.ServeClient(clipped, respond, serve)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -77,22 +78,25 @@ func convertSpan(span keyspan.Span) client.Span {
 	return client.Span{Start: span.Start, End: span.End, UnboundedStart: len(span.Start) == 0, UnboundedEnd: span.IsUnbounded()}
 }
 
-// getStartTimestamp returns a cutoff: at or above every acknowledged write, and below every later one. A user
-// who may not fix one for all of its routes gets the cluster's time.
+// getStartTimestamp returns a cutoff of all keys that the user may load: at or above every acknowledged write, and below every later one.
 func (timeline *timeline) getStartTimestamp(ctx context.Context) (_ client.Timestamp, err error) {
 	if timeline.startTimestamp != 0 {
 		return timeline.startTimestamp, nil
 	}
-	var spans []client.Span
-	for _, span := range timeline.listVisibleSpans() {
-		spans = append(spans, convertSpan(span))
-	}
-	if len(spans) > 0 {
-		timeline.startTimestamp, err = timeline.Cluster.GetTimestamp(ctx, spans...)
+	timeline.startTimestamp, err = timeline.Cluster.GetLoadTimestamp(ctx)
+	// A node before 0.11.0 needs the spans. The routes give them, unless the user may not read all of each route.
+	if visible := timeline.listVisibleSpans(); errors.Is(err, client.ErrPermissionDenied) && len(visible) > 0 {
+		var spans []client.Span
+		for _, span := range visible {
+			spans = append(spans, convertSpan(span))
+		}
+		if timestamp, spansErr := timeline.Cluster.GetTimestamp(ctx, spans...); !errors.Is(spansErr, client.ErrPermissionDenied) {
+			timeline.startTimestamp, err = timestamp, spansErr
+		}
 	}
 	switch {
-	case len(spans) == 0, errors.Is(err, client.ErrPermissionDenied):
-		timeline.startTimestamp, err = client.Timestamp(timeline.Routes.ClockTimestamp), nil
+	case errors.Is(err, client.ErrPermissionDenied):
+		err = fmt.Errorf("fix the as-of time: %w", err)
 	case errors.Is(err, client.ErrCutoffTimeout):
 		err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "a shard had no quorum within --timeout, so the as-of time is not fixed")
 	}
