@@ -121,8 +121,8 @@ func (call *guardedCall) checkSize(encoded []byte) *pb.Error {
 // byteCount and reservedBytes.
 func (call *guardedCall) acquirePermit(charge *callCharge, request any, byteCount int64) (err error) {
 	ctx, budgets := call.Context(), call.server.options.Budgets
-	key := callQueueKey{GetCaller(ctx).Name, call.method}
-	if failure := budgets.calls.addCall(key, byteCount); failure != nil {
+	key, isEndless := callQueueKey{GetCaller(ctx).Name, call.method}, call.guard.MaxUserCallCount == UnqueuedCallCount
+	if failure := budgets.calls.addCall(key, byteCount, isEndless); failure != nil {
 		budgets.ReleaseRequest(call.reservedBytes)
 		return failure
 	}
@@ -130,7 +130,7 @@ func (call *guardedCall) acquirePermit(charge *callCharge, request any, byteCoun
 	charge.permit, charge.release = permit, func() {
 		budgets.ReleaseRequest(call.reservedBytes)
 		permit.release()
-		budgets.calls.removeCall(key, byteCount)
+		budgets.calls.removeCall(key, byteCount, isEndless)
 	}
 	if permit.scope, err = call.server.findPermitScope(context.WithValue(ctx, callChargeKey{}, charge), call.guard, request); err != nil {
 		return err

@@ -207,7 +207,7 @@ func TestOneUserCannotTakeTheCallsOfOthers(t *testing.T) {
 	defer cancel()
 	startCall := func(user string) {
 		key := callQueueKey{user, "method"}
-		require.Nil(t, limiter.addCall(key, RequestOverheadBytes))
+		require.Nil(t, limiter.addCall(key, RequestOverheadBytes, false))
 		require.NoError(t, (&callPermit{limiter: limiter, key: key, maxUserCallCount: PageCallCount}).acquire(ctx))
 	}
 	for range PageCallCount {
@@ -216,7 +216,7 @@ func TestOneUserCannotTakeTheCallsOfOthers(t *testing.T) {
 	var failure *pb.Error
 	for count := 0; failure == nil; count++ {
 		require.Less(t, count, 1000)
-		failure = limiter.addCall(callQueueKey{"greedy", "method"}, RequestOverheadBytes)
+		failure = limiter.addCall(callQueueKey{"greedy", "method"}, RequestOverheadBytes, false)
 	}
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
 	for index := range (nodeCallFactor - 1) * PageCallCount {
