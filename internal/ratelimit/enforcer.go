@@ -3,7 +3,9 @@
 package ratelimit
 
 import (
+	"cmp"
 	"log/slog"
+	"math"
 	"sort"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -84,8 +86,11 @@ func (enforcer *Enforcer) GetStats() Stats {
 }
 
 // AdmitRequest charges a valid request, and returns the responder with which the caller serves it. That may run on any goroutine.
-// If a limit refuses the request, it calls respond and returns nil.
+// If a limit refuses the request, it calls respond and returns nil. It may lower the limit of a scan.
 func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Response)) func(*pb.Response) {
+	if request.Scan != nil {
+		enforcer.limitPage(request.Scan)
+	}
 	charges := enforcer.listCharges(request)
 	for _, charged := range charges.buckets {
 		if charged.getBalance(enforcer.options.Loop.GetMonotonicTime()) <= 0 {
@@ -112,6 +117,26 @@ func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Res
 		enforcer.options.Loop.Post(func() { enforcer.chargeRows(charged, rowCount-charges.rowCounts[charged]) })
 		respond(response)
 	}
+}
+
+// limitPage ends the page of a limited scan after one second's rows, because the span's other requests wait until it is repaid.
+func (enforcer *Enforcer) limitPage(scan *pb.ScanRequest) {
+	rowCount := cmp.Or(scan.Limit, pb.DefaultPageRows)
+	if scan.Limit == 0 && scan.CountOnly {
+		rowCount = math.MaxUint32
+	}
+	if found := enforcer.findScanBucket(scan); found != nil && found.rowsPerSecond < float64(rowCount) {
+		scan.Limit = max(uint32(found.rowsPerSecond), 1)
+	}
+}
+
+// findScanBucket returns the bucket whose span contains that of scan, or nil.
+func (enforcer *Enforcer) findScanBucket(scan *pb.ScanRequest) *bucket {
+	span := scan.Span.GetKeySpan()
+	if found := enforcer.findBucket(span.Start); found != nil && found.span.ContainsSpan(span) {
+		return found
+	}
+	return nil
 }
 
 // chargeList holds a request's rows by limit. buckets gives them a deterministic order.
@@ -143,13 +168,11 @@ func (enforcer *Enforcer) listCharges(request *pb.Request) (charges chargeList) 
 			charges.addRows(enforcer.findBucket(key), 1)
 		}
 	case request.Scan != nil:
-		span, rowCount := request.Scan.Span.GetKeySpan(), int64(request.Scan.Limit)
+		rowCount := int64(request.Scan.Limit)
 		if rowCount == 0 || rowCount > maxEstimatedRowCount {
 			rowCount = maxEstimatedRowCount
 		}
-		if found := enforcer.findBucket(span.Start); found != nil && found.span.ContainsSpan(span) {
-			charges.addRows(found, rowCount)
-		}
+		charges.addRows(enforcer.findScanBucket(request.Scan), rowCount)
 	case request.Write != nil && !request.Write.Purge.GetClaimsOnly():
 		for _, mutation := range request.Write.Mutations {
 			if !mutation.Delete || !request.Write.IsPurge() { // No limit delays an erasure.
