@@ -208,25 +208,15 @@ func (app *app) previewRetention(ctx context.Context, cluster *client.Client, sp
 }
 
 // listGovernedSpans returns the keys of span that no policy inside it has.
-func listGovernedSpans(ctx context.Context, cluster *client.Client, span keyspan.Span) (governed []keyspan.Span, _ error) {
-	remaining := span
+func listGovernedSpans(ctx context.Context, cluster *client.Client, span keyspan.Span) ([]keyspan.Span, error) {
+	var policySpans []keyspan.Span
 	for policy, err := range cluster.ListRetention(ctx, toClientSpan(span)) {
 		if err != nil {
 			return nil, err
 		}
-		inner := getPolicySpan(policy)
-		if inner.ContainsSpan(span) || !remaining.ContainsSpan(inner) {
-			continue
-		}
-		if !inner.ContainsKey(remaining.Start) {
-			governed = append(governed, keyspan.Span{Start: remaining.Start, End: inner.Start})
-		}
-		remaining.Start = inner.End
-		if inner.IsUnbounded() || remaining.IsEmpty() {
-			return governed, nil
-		}
+		policySpans = append(policySpans, getPolicySpan(policy))
 	}
-	return append(governed, remaining), nil
+	return span.SubtractInnerSpans(policySpans), nil
 }
 
 func (app *app) listRetention(ctx context.Context, span keyspan.Span) error {

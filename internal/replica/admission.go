@@ -15,6 +15,7 @@ import (
 type deferredProposal struct {
 	proposal
 	command   *shardpb.Command
+	user      string
 	guard     Guard
 	byteCount int
 }
@@ -51,7 +52,7 @@ func (proposer *proposer) resumeProposals() {
 		}
 		replica.host.proposalBytes -= deferred.byteCount
 		if deferred.write != nil {
-			replica.WriteGuarded(deferred.write, deferred.guard, deferred.respond)
+			replica.WriteGuarded(deferred.write, deferred.user, deferred.guard, deferred.respond)
 		} else {
 			replica.Propose(deferred.command, deferred.done)
 		}

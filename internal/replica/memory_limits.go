@@ -79,7 +79,7 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 	}
 	charges, byteCount, failure := replica.admitTombstones(request)
 	if byteCount > 0 {
-		charges.addPurge(shardpb.ConvertRequestID(request.Id), request.Purge.GetPrincipal(), byteCount, replica.host.Clock.GetPhysicalTime())
+		charges.addPurge(shardpb.ConvertRequestID(request.Id), replica.findTombstonePayer(request), byteCount, replica.host.Clock.GetPhysicalTime())
 	}
 	return failure
 }
@@ -111,6 +111,20 @@ func (replica *Replica) CheckTombstoneMemory(request *pb.WriteRequest) *pb.Error
 	return failure
 }
 
+// findTombstonePayer returns the name under which the range deletes of request are charged. The policies of one author have
+// their own, so that they use neither the reserve of that user's purges nor that of other users' policies.
+func (replica *Replica) findTombstonePayer(request *pb.WriteRequest) string {
+	if request.Purge.GetPolicyId() != "" {
+		for _, policy := range replica.state.Retention.ListRegions(request.RangeDeletes[0].GetKeySpan()) {
+			if policy.AuthorHash != 0 {
+				return fmt.Sprintf("\x00%x", policy.AuthorHash)
+			}
+			break
+		}
+	}
+	return request.Purge.GetPrincipal()
+}
+
 // admitTombstones returns the bytes that the range deletes of request add to charges, or why the leader refuses them.
 func (replica *Replica) admitTombstones(request *pb.WriteRequest) (charges *purgeCharges, byteCount int64, _ *pb.Error) {
 	limits, tree := replica.memoryLimits, replica.machine.GetTree()
@@ -128,7 +142,7 @@ func (replica *Replica) admitTombstones(request *pb.WriteRequest) (charges *purg
 		charges = &replica.purgeAccounts.small
 	}
 	charges.expirePurges(tree.GetTombstonesDroppedThrough())
-	userBytes := charges.sumUserBytes(request.Purge.GetPrincipal(), byteCount)
+	userBytes := charges.sumUserBytes(replica.findTombstonePayer(request), byteCount)
 	if request.Id != nil && charges.chargedIDs[shardpb.ConvertRequestID(request.Id)] {
 		userBytes, byteCount = userBytes-byteCount, 0 // An earlier attempt is charged.
 	}
@@ -138,6 +152,9 @@ func (replica *Replica) admitTombstones(request *pb.WriteRequest) (charges *purg
 	}
 	usage := fmt.Sprintf("the range tombstones of shard %d take %d bytes of the %d that --memory leaves them on node %d",
 		replica.shardID, usedBytes, limits.TombstoneBytes, replica.host.Node)
+	if request.Purge.GetPolicyId() != "" { // The retries of OVERLOADED would delay the deletes of the other policies.
+		return nil, 0, pb.NewInvalidError("%s, and the policies of this author have no reserve left", usage)
+	}
 	if !isLarge || !hasReserves {
 		return nil, 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"%s, and this user has no reserve left for purges of this size; retry after --history, or raise --memory", usage)

@@ -14,7 +14,9 @@ const maxCrossShardCount = 1024
 
 // candidate is what a leader is asked to log: a client's write or an internal command.
 type candidate struct {
-	write   *pb.WriteRequest
+	write *pb.WriteRequest
+	// user has sent write.
+	user    string
 	command *shardpb.Command
 	// load is that of command, if its rows are to be checked.
 	load *shardpb.Load
@@ -147,7 +149,7 @@ func (proposer *proposer) checkRequestID(next candidate) *pb.Error {
 		if failure := proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp())); failure != nil {
 			return failure
 		}
-		return proposer.replica.checkResultMemory(next.write)
+		return proposer.replica.checkResultMemory(next.write, next.user)
 	}
 	return proposer.replica.checkPreparedID(next.command.GetPrepare())
 }

@@ -4,10 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A change of retention is a SealChange, so it takes the two phases and the fence of a change of seals. While it is prepared, it
@@ -35,13 +38,13 @@ func (state *State) CheckRetentionConflict(span keyspan.Span) *pb.Error {
 }
 
 // CheckRetentionChange returns the effect of change, or why the shard refuses it. The effect depends on the span's own policy
-// and on the enclosing one, so a change of either makes the fence stale.
+// and on the enclosing one, so a change of either makes the fence stale. For a shortening, so does a removal inside the span, because
+// the limits of a purge were checked without the rows of the inner policies.
 func (state *State) CheckRetentionChange(change *pb.SealChange) (RetentionEffect, *pb.Error) {
 	span, fence := change.Retention.Span.GetKeySpan(), hlc.Timestamp(change.Fence)
 	neighbors := state.Retention.FindNeighbors(span)
 	if max(neighbors.Equal.Timestamp, neighbors.Outer.Timestamp) > fence || state.hasEnclosingRemovalAfter(span, fence) {
-		return RetentionEffect{}, pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE,
-			"the retention of the span has changed on shard %d since timestamp %d", state.Descriptor.Id, fence)
+		return RetentionEffect{}, state.newStaleRetentionError(fence)
 	}
 	if neighbors.Crossing.Timestamp != 0 { // The caller may have no right to see its bounds.
 		return RetentionEffect{}, pb.NewInvalidError("the span partly overlaps that of %s; the spans of policies must be nested or disjoint",
@@ -55,7 +58,15 @@ func (state *State) CheckRetentionChange(change *pb.SealChange) (RetentionEffect
 		previousKeep = neighbors.Equal.Keep
 	}
 	effect.IsShortening = retentionset.IsShorter(effect.Keep, previousKeep)
+	if effect.IsShortening && version.InnerPolicyFences.IsEnabled(state.ClusterVersion) && state.hasSealRemovalAfter([]keyspan.Span{span}, fence) {
+		return RetentionEffect{}, state.newStaleRetentionError(fence)
+	}
 	return effect, nil
+}
+
+func (state *State) newStaleRetentionError(fence hlc.Timestamp) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE,
+		"the retention of the span has changed on shard %d since timestamp %d", state.Descriptor.Id, fence)
 }
 
 // hasEnclosingRemovalAfter reports whether a removal of all of the shard's keys of span may have been logged above fence.
@@ -64,16 +75,19 @@ func (state *State) hasEnclosingRemovalAfter(span keyspan.Span, fence hlc.Timest
 	return state.hasSealRemovalAfter([]keyspan.Span{keyspan.FromKey(firstKey)}, fence)
 }
 
-// resolveRetention applies a change that has committed at commit.
-func (state *State) resolveRetention(change *pb.SealChange, commit hlc.Timestamp) {
+// resolveRetention applies a change that has committed at commit. user is empty for a part that was prepared before version.PolicyAuthors.
+func (state *State) resolveRetention(change *pb.SealChange, user string, commit hlc.Timestamp) {
 	span := change.Retention.Span.GetKeySpan()
 	if change.IsRemoval {
 		state.Retention = state.Retention.RemovePolicy(span)
 		state.recordSealRemovals(state.clipSpans([]*pb.Span{change.Span}), state.HighestTimestamp)
 		return
 	}
-	keep := time.Duration(change.Retention.KeepNanoseconds)
-	state.Retention = state.Retention.PutPolicy(retentionset.Policy{Span: span, Keep: keep, Timestamp: commit})
+	policy := retentionset.Policy{Span: span, Keep: time.Duration(change.Retention.KeepNanoseconds), Timestamp: commit}
+	if user != "" {
+		policy.AuthorHash = xxhash.Sum64String(user)
+	}
+	state.Retention = state.Retention.PutPolicy(policy)
 }
 
 // hasOutdatedPolicy reports whether request is the delete of a policy that may not govern all of its span in this shard.

@@ -46,7 +46,7 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 // resolveSeals applies the part of a write that changes seals, and has committed at commit.
 func (state *State) resolveSeals(part *pb.WriteRequest, commit hlc.Timestamp) {
 	if part.SealChange.GetRetention() != nil {
-		state.resolveRetention(part.SealChange, commit)
+		state.resolveRetention(part.SealChange, part.Purge.GetPrincipal(), commit)
 		return
 	}
 	spans, timestamp := state.clipSpans(shardpb.ListSpans(part)), state.HighestTimestamp

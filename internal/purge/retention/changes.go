@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/purge/limit"
 	"github.com/wilvane/tidemark/internal/purge/seal"
@@ -96,10 +97,40 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 			if request.AllowLarge {
 				done(response, nil)
 			} else {
-				service.Limits.CheckLimits([]*pb.Span{request.Span}, cutoff, func(failure *pb.Error) { done(response, failure) })
+				service.checkLimits(request.Span, cutoff, func(failure *pb.Error) { done(response, failure) })
 			}
 		}
 	})
+}
+
+// checkLimits applies the limits of a purge to the keys of span that no inner policy governs. Before version.InnerPolicyFences
+// it measures all of span, because an inner policy could be removed before the change commits.
+func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	if service.CheckGate(version.InnerPolicyFences, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "limits without inner policies") != nil {
+		service.Limits.CheckLimits([]*pb.Span{span}, cutoff, done)
+		return
+	}
+	var policySpans []keyspan.Span
+	var addPage func([]*pb.RetentionPolicy, *coordinator.RetentionCursor, *pb.Error)
+	addPage = func(policies []*pb.RetentionPolicy, next *coordinator.RetentionCursor, failure *pb.Error) {
+		for _, policy := range policies {
+			policySpans = append(policySpans, policy.Span.GetKeySpan())
+		}
+		if next != nil {
+			service.Coordinator.ListRetention(*next, addPage)
+			return
+		}
+		var governed []*pb.Span
+		for _, part := range span.GetKeySpan().SubtractInnerSpans(policySpans) {
+			governed = append(governed, pb.NewSpan(part))
+		}
+		if failure != nil || len(governed) == 0 {
+			done(failure)
+			return
+		}
+		service.Limits.CheckLimits(governed, cutoff, done)
+	}
+	service.Coordinator.ListRetention(coordinator.RetentionCursor{Span: span.GetKeySpan()}, addPage)
 }
 
 // subtractAge returns the timestamp that is age old at now, or the lowest valid cutoff.

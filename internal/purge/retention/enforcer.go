@@ -87,6 +87,8 @@ type pass struct {
 	nextDeadline time.Duration
 	// isActive is set during a step, and hasFailed from a failed step until the next tick.
 	isActive, hasFailed bool
+	// refusalTime is the monotonic time of the last delete that the search has skipped because the shard refused it, or zero.
+	refusalTime time.Duration
 }
 
 // StartEnforcer is called before the loop runs.
@@ -125,7 +127,7 @@ func (enforcer *Enforcer) runTick() {
 		}
 		if safeTime != 0 && !next.isActive {
 			next.hasFailed = false
-			next.scheduleSearch(safeTime, steps, now, options.MinPeriod<<next.class)
+			next.scheduleSearch(safeTime, steps, now, options.MinPeriod)
 		}
 	}
 	enforcer.startStep()
@@ -161,19 +163,21 @@ func (enforcer *Enforcer) updatePasses(now time.Duration) {
 }
 
 // scheduleSearch begins a search once for each period, and for each searchVersion. The times are the same for every
-// leader of the shard, so a new one finds no row that its predecessor has left, and logs no further delete.
-func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Steps, now, period time.Duration) {
+// leader of the shard, so a new one finds no row that its predecessor has left, and logs no further delete. A search that has skipped
+// a delete is repeated after minPeriod.
+func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Steps, now, minPeriod time.Duration) {
 	const phaseCount = 64
+	period, isRetryDue := minPeriod<<pass.class, pass.refusalTime != 0 && now >= pass.refusalTime+minPeriod
 	phase := hlc.Timestamp(period) / phaseCount * hlc.Timestamp(uint64(pass.shardID)*37%phaseCount)
 	elapsed, state := (safeTime+phase)%hlc.Timestamp(period), pass.leader.GetState()
 	summary := state.Retention.GetClassSummary(pass.class)
 	version := searchVersion{state.Descriptor.GetMergeGeneration(), summary.LastChange}
-	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version) || safeTime < pass.search.time {
+	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version || isRetryDue) || safeTime < pass.search.time {
 		next := search{class: pass.class, time: safeTime - elapsed, steps: steps}
-		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration {
+		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration && pass.refusalTime == 0 {
 			next.changedAfter = pass.version.lastChange
 		}
-		pass.search, pass.version = next, version
+		pass.search, pass.version, pass.refusalTime = next, version, 0
 		// The search leaves the rows that are due only by the present wall time, which may be the right one.
 		pass.nextDeadline = now - time.Duration(elapsed) + 2*period - steps.GetForwardStep(summary.LongestKeep)
 	}
@@ -217,7 +221,8 @@ func (enforcer *Enforcer) startStep() {
 	})
 }
 
-// deleteRegions sends one write for each region. If all succeed, the pass continues from advanced.
+// deleteRegions sends one write for each region. Unless one fails, the pass continues from advanced. A delete that the shard
+// refuses is skipped, because its author's tombstone reserve may stay empty for hours while other policies have theirs.
 func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced search) {
 	remainingCount := len(due) + 1
 	finishOne := func() {
@@ -230,7 +235,7 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 		if !active.hasFailed {
 			active.search = advanced
 		}
-		if active.search.isFinished {
+		if active.search.isFinished && active.refusalTime == 0 {
 			active.deadline = active.nextDeadline
 		}
 		enforcer.startStep()
@@ -240,9 +245,15 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 			RangeDeletes: []*pb.Span{pb.NewSpan(region.span)}, Cutoff: uint64(region.cutoff), Purge: &pb.PurgeOptions{PolicyId: region.policyID},
 		}
 		enforcer.options.Coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
-			if response.Error == nil {
+			switch {
+			case response.Error == nil:
 				enforcer.stats.PurgeCount++
-			} else if !active.hasFailed {
+			case response.Error.Code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+				if active.refusalTime == 0 {
+					enforcer.options.Logger.Info("a delete of a retention policy is refused, and will be retried", "shard", active.shardID)
+				}
+				active.refusalTime = enforcer.options.Loop.GetMonotonicTime()
+			case !active.hasFailed:
 				active.hasFailed = true
 				enforcer.options.Logger.Info("a delete of a retention policy will be retried", "shard", active.shardID, "code", response.Error.Code)
 			}

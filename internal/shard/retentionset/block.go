@@ -19,6 +19,9 @@ const (
 	metadataField = 27
 	// trailerBytes follow the bounds of a policy: its Keep and its Timestamp.
 	trailerBytes = 16
+	// hasAuthorFlag is set in the encoded Keep if authorBytes of AuthorHash follow the trailer.
+	hasAuthorFlag uint64 = 1 << 63
+	authorBytes          = 8
 )
 
 // ClassSummary describes the policies of one lag class that remove rows. It is zero if there are none.
@@ -60,7 +63,28 @@ func cutPolicy(data []byte) (policy Policy, byteCount int) {
 	}
 	trailer := data[startBytes+endBytes:]
 	keep, timestamp := binary.LittleEndian.Uint64(trailer), binary.LittleEndian.Uint64(trailer[8:])
-	return Policy{keyspan.Span{Start: start, End: end}, time.Duration(keep), hlc.Timestamp(timestamp)}, startBytes + endBytes + trailerBytes
+	policy = Policy{Span: keyspan.Span{Start: start, End: end}, Keep: time.Duration(keep &^ hasAuthorFlag), Timestamp: hlc.Timestamp(timestamp)}
+	byteCount = startBytes + endBytes + trailerBytes
+	if keep&hasAuthorFlag == 0 {
+		return policy, byteCount
+	} else if len(trailer) < trailerBytes+authorBytes {
+		return Policy{}, 0
+	}
+	policy.AuthorHash = binary.LittleEndian.Uint64(trailer[trailerBytes:])
+	return policy, byteCount + authorBytes
+}
+
+// appendPolicy reverses cutPolicy.
+func appendPolicy(data []byte, policy Policy) []byte {
+	data = protowire.AppendBytes(protowire.AppendBytes(data, policy.Start), policy.End)
+	fields := []uint64{uint64(policy.Keep), uint64(policy.Timestamp)}
+	if policy.AuthorHash != 0 {
+		fields = []uint64{uint64(policy.Keep) | hasAuthorFlag, uint64(policy.Timestamp), policy.AuthorHash}
+	}
+	for _, field := range fields {
+		data = binary.LittleEndian.AppendUint64(data, field)
+	}
+	return data
 }
 
 func (source *block) listPolicies(yield func(Policy) bool) {
@@ -77,8 +101,7 @@ func (source *block) listPolicies(yield func(Policy) bool) {
 func appendBlocks(blocks []*block, policies []Policy) []*block {
 	var data []byte
 	for _, policy := range policies {
-		data = protowire.AppendBytes(protowire.AppendBytes(data, policy.Start), policy.End)
-		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(policy.Keep)), uint64(policy.Timestamp))
+		data = appendPolicy(data, policy)
 		if middle := len(policies) / 2; len(data) > maxBlockBytes && middle > 0 {
 			return appendBlocks(appendBlocks(blocks, policies[:middle]), policies[middle:])
 		}
@@ -99,7 +122,7 @@ func decodeBlock(segment *lsm.MetadataSegment) (*block, error) {
 	var previous Policy
 	for offset := 0; offset == 0 || offset < len(data); decoded.policyCount++ {
 		policy, byteCount := cutPolicy(data[offset:])
-		if byteCount == 0 || policy.IsEmpty() || policy.Keep < 0 || offset > 0 && CompareSpans(previous.Span, policy.Span) >= 0 {
+		if byteCount == 0 || policy.IsEmpty() || offset > 0 && CompareSpans(previous.Span, policy.Span) >= 0 {
 			return nil, fmt.Errorf("retention block of %d bytes has a truncated, invalid or unsorted policy at offset %d", len(data), offset)
 		}
 		if offset == 0 {

@@ -29,6 +29,8 @@ type Policy struct {
 	Keep time.Duration
 	// Timestamp is the commit timestamp of the change. It is zero only in the zero Policy, which stands for none.
 	Timestamp hlc.Timestamp
+	// AuthorHash identifies the user who set the policy, or is zero. Its shards may differ in it, and ToProto omits it.
+	AuthorHash uint64
 }
 
 // GetID returns the policy's ID, which is empty for the zero Policy.
@@ -53,7 +55,7 @@ func (policy Policy) ToProto() *pb.RetentionPolicy {
 
 // ConvertPolicy reverses ToProto.
 func ConvertPolicy(policy *pb.RetentionPolicy) Policy {
-	return Policy{policy.Span.GetKeySpan(), time.Duration(policy.KeepSeconds) * time.Second, hlc.Timestamp(policy.Timestamp)}
+	return Policy{Span: policy.Span.GetKeySpan(), Keep: time.Duration(policy.KeepSeconds) * time.Second, Timestamp: hlc.Timestamp(policy.Timestamp)}
 }
 
 // CompareSpans orders spans by their start, and then the outer one first.

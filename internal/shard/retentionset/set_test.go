@@ -71,7 +71,7 @@ func TestSetMatchesAList(t *testing.T) {
 			model = slices.DeleteFunc(model, isEqual)
 			enclosing := slices.DeleteFunc(slices.Clone(model), func(policy Policy) bool { return !policy.ContainsSpan(span) })
 			require.Equal(t, findInnermost(enclosing, span.Start).Timestamp, neighbors.Outer.Timestamp)
-			if policy := (Policy{span, time.Minute, hlc.Timestamp(step + 1)}); random.IntN(4) == 0 {
+			if policy := (Policy{span, time.Minute, hlc.Timestamp(step + 1), uint64(step % 3)}); random.IntN(4) == 0 {
 				set = set.RemovePolicy(span)
 			} else {
 				set, model = set.PutPolicy(policy), append(model, policy)
@@ -86,6 +86,9 @@ func TestSetMatchesAList(t *testing.T) {
 			set, err = ImportSegments(left.AppendSet(right, boundary).ListSegments())
 			require.NoError(t, err)
 			require.Equal(t, len(model), set.GetCount())
+			for index, actual := range slices.Collect(set.ListPolicies(keyspan.Span{})) {
+				require.Equal(t, model[index].AuthorHash, actual.AuthorHash)
+			}
 			requireRegions(t, set, model, drawSpan(random))
 		}
 	}
@@ -100,7 +103,8 @@ func TestClassPermitsAtMostTheDocumentedLag(t *testing.T) {
 }
 
 func FuzzImportSegments(f *testing.F) {
-	f.Add((*Set)(nil).PutPolicy(Policy{keyspan.FromPrefix([]byte("a/")), time.Hour, 1}).blocks[0].data)
+	f.Add((*Set)(nil).PutPolicy(Policy{keyspan.FromPrefix([]byte("a/")), time.Hour, 1, 0}).blocks[0].data)
+	f.Add((*Set)(nil).PutPolicy(Policy{keyspan.FromPrefix([]byte("a/")), time.Hour, 1, 7}).blocks[0].data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if set, err := ImportSegments([]*lsm.MetadataSegment{NewSegment(data)}); err == nil {
 			require.Len(t, slices.Collect(set.ListPolicies(keyspan.Span{})), set.GetCount())

@@ -84,6 +84,9 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 			part.SealChange = &pb.SealChange{
 				Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Name: change.Name, Retention: change.Retention,
 			}
+			if user := request.Purge.GetPrincipal(); user != "" && change.Retention != nil { // The author of the policy.
+				part.Purge = &pb.PurgeOptions{Principal: user}
+			}
 		}
 	}
 	if len(part.Mutations)+len(part.RangeDeletes) == 0 && part.SealChange == nil {
