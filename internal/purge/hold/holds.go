@@ -33,6 +33,8 @@ type Owner struct {
 	IsReader bool
 	// HasQuota is set unless the caller is an administrator.
 	HasQuota bool
+	// Tenants are the users who have a quota and may create holds. Each has a reserve.
+	Tenants []string
 }
 
 // ListHolds returns the node's immutable copy of the holds, by name.

@@ -40,7 +40,16 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 	}
 	isAdministrator := server.AuthorizeMethod(caller, pb.Purges_ChangeSettings_FullMethodName) == nil
 	hold, err := backend.CallDirectory(ctx, server.Loop, func(done func(*pb.Hold, *pb.Error)) {
-		server.Node.Purges.Holds.CreateHold(request, hold.Owner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}, done)
+		owner := hold.Owner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}
+		if owner.HasQuota {
+			policy, failure := server.Node.Access.GetPolicy(caller.Name)
+			if failure != nil {
+				done(nil, failure)
+				return
+			}
+			owner.Tenants = policy.ListHoldTenants()
+		}
+		server.Node.Purges.Holds.CreateHold(request, owner, done)
 	})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.Unknown {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
