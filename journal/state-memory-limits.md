@@ -30,7 +30,10 @@ would refuse nothing, but each apply of a new client would wait for a read; it i
 |---|---|---|
 | 1 | A client with more than 256 results in the shard | A bulk writer leaves its last window of results behind, which must not block the next client. |
 | 1.25 | The puts of new client IDs | Single-use IDs must not block running programs, or deletes. |
-| 1.5 | Every write that adds a result | This is the bound. |
+| 1.5 | Every write that adds a result | This is the bound without TLS. |
+
+With TLS, a write that the last two steps refuse draws on [its user's reserve](bugs/results-block-other-users.md). That has no final limit, because a split copies all
+results and divides the limit; the number of users and the 10 minutes bound it instead.
 
 A known client's lowest unanswered write, and one that frees a result, always pass. One audit of 87,662 writes passed with a peak of 11 MiB, against a limit of 15 MiB.
 

@@ -1,6 +1,6 @@
 # One page of a count blocks a span with a rate limit
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the manual.
 
@@ -9,6 +9,8 @@ The count itself and the preview of a purge failed too.
 
 **Cause:** `AdmitRequest` charges a page after it is served, and only its bytes bound a page. The debt of one page of keys outlasts the timeout.
 
-**Fix:** None was tried. A limited scan could end its page after about one second's rows.
+**Fix:** The page of a scan within a limited span ends after one second's rows, so its debt is at most one second.
 
-**Test:** The expected failure `TestPutOutlastsTheDebtOfOnePageOfACount` in `internal/simulation`.
+**Test:** `TestPutOutlastsTheDebtOfOnePageOfACount` in `internal/simulation`. On real processes, all five writers succeeded within 1 s of the count.
+
+**Cost:** A count or a preview in such a span proceeds at the limit's rate, with one round trip for each second's rows, even if one page held all of its rows before.

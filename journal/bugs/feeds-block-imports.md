@@ -1,6 +1,6 @@
 # Idle feeds take the memory of all calls
 
-State: open
+State: fixed
 
 **Found by:** a model tester of access and limits.
 
@@ -9,6 +9,8 @@ until feeds ended.
 
 **Cause:** Each stream is charged 16 KiB in the one budget of `callLimiter`, which keeps nothing for the reserved users or for calls that end.
 
-**Fix:** None was tried. Feeds could have a budget of their own, and reserved users could be admitted regardless.
+**Fix:** The calls that never end have a budget of their own. In both budgets, a reserved user may take a quarter of the limit, whatever the others have.
 
-**Test:** The expected failure `TestIdleFeedsOfTenantsLeaveMemoryForALoad` in `internal/server/guard`.
+**Tests:** `call_limiter_test.go` in `internal/server/guard`. On real processes, the import succeeded beside 2,580 feeds.
+
+**Cost:** Calls may take 1/32 of `--memory` more, and those of each reserved user another 1/64.

@@ -14,5 +14,5 @@ Only that eviction gives the message with which an audit once failed its `recove
 
 **Tests:** `result_memory_test.go` in `internal/simulation`, and `TestResultsOfSingleUseClientsStayWithinTheirBudget` in `internal/store`.
 
-**Cost:** Availability. Once single-use client IDs have filled the budget, the shard refuses the puts of all new clients, of any user, until results expire, which takes up to 10 minutes.
-Known clients and deletes continue. Results may take 1.5 times their budget.
+**Cost:** Availability. Once single-use client IDs have filled the budget, the shard refuses the puts of all new clients, with TLS [only beyond their user's reserve](results-block-other-users.md), until results expire, which takes up to 10 minutes.
+Known clients and deletes continue. Results may take 1.5 times their budget, and the reserves more.
