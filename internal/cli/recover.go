@@ -58,6 +58,7 @@ const (
 
 func newRecoverCommand(app *app) *cobra.Command {
 	var isConfirmed, detachesBackup bool
+	var destroyedNodeIDs []uint
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue as a new cluster, without the nodes that are missing or the data that is lost",
@@ -65,7 +66,14 @@ func newRecoverCommand(app *app) *cobra.Command {
 			"It calls each node at its advertised address. If it is interrupted, run it again.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return app.recoverCluster(command.Context(), isConfirmed, detachesBackup)
+			var destroyedIDs []identity.NodeID
+			for _, id := range destroyedNodeIDs {
+				if uint(identity.NodeID(id)) != id {
+					return newExitError(exitInvalidInput, "--destroyed-nodes has %d, which is no node ID", id)
+				}
+				destroyedIDs = append(destroyedIDs, identity.NodeID(id))
+			}
+			return app.recoverCluster(command.Context(), isConfirmed, detachesBackup, destroyedIDs)
 		},
 	}
 	finish := &cobra.Command{
@@ -77,8 +85,9 @@ func newRecoverCommand(app *app) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "accept the risk without being asked")
 	command.Flags().BoolVar(&detachesBackup, "detach-backup", false, "end the backups for good, instead of taking over their repository")
+	command.Flags().UintSliceVar(&destroyedNodeIDs, "destroyed-nodes", nil,
+		"leave the data shards unavailable that have no majority without the nodes with these `IDs`, whose disks no longer exist")
 	finish.Flags().BoolVar(&isConfirmed, "yes", false, "make the statement without being asked")
-	var destroyedNodeIDs []uint
 	cancel := &cobra.Command{
 		Use: "cancel", Short: "Let the nodes that an interrupted recovery has frozen run again", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -167,8 +176,9 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 }
 
 // surveyCluster makes the command's later calls go to the cluster that it finds.
-func (app *app) surveyCluster(ctx context.Context) (survey *recovery.Survey, _ error) {
+func (app *app) surveyCluster(ctx context.Context, destroyedIDs []identity.NodeID) (survey *recovery.Survey, _ error) {
 	err := app.runOperator(ctx, func(operator *recovery.Operator) (err error) {
+		operator.DestroyedNodeIDs = destroyedIDs
 		if survey, err = operator.SurveyCluster(); err != nil {
 			return err
 		}
@@ -178,8 +188,8 @@ func (app *app) surveyCluster(ctx context.Context) (survey *recovery.Survey, _ e
 	return survey, err
 }
 
-func (app *app) recoverCluster(ctx context.Context, isConfirmed, detachesBackup bool) error {
-	survey, err := app.surveyCluster(ctx)
+func (app *app) recoverCluster(ctx context.Context, isConfirmed, detachesBackup bool, destroyedIDs []identity.NodeID) error {
+	survey, err := app.surveyCluster(ctx, destroyedIDs)
 	if err != nil {
 		return err
 	}
@@ -191,7 +201,7 @@ func (app *app) recoverCluster(ctx context.Context, isConfirmed, detachesBackup 
 	}
 	switch {
 	case survey.IsFrozen() || !survey.HasResumed && needsRecovery(cluster, survey.Preview):
-		if cluster, err = app.foundSuccessor(ctx, survey, isConfirmed, detachesBackup); err != nil {
+		if cluster, err = app.foundSuccessor(ctx, survey, isConfirmed, detachesBackup, destroyedIDs); err != nil {
 			return err
 		}
 	case survey.HasResumed:
@@ -210,10 +220,12 @@ func (app *app) recoverCluster(ctx context.Context, isConfirmed, detachesBackup 
 
 // needsRecovery also holds for a shard that has a quorum only in the configuration that its logs lead to.
 func needsRecovery(cluster *pb.ClusterStatus, preview *recovery.Plan) bool {
-	isMember := func(id identity.ReplicaID) bool { return preview.FindMember(id.GetNode()) != nil }
 	return slices.ContainsFunc(append([]*pb.ShardStatus{cluster.Directory}, cluster.Shards...), func(shard *pb.ShardStatus) bool {
 		descriptor := shard.Route.GetShard()
-		return shard.NeedsRecovery || !shard.IsAvailable && len(descriptor.GetReplicas()) > 0 && !descriptor.HasQuorum(isMember)
+		if planned := preview.FindShard(descriptor); planned != nil && !recovery.HasMemberQuorum(preview, planned.Shard) {
+			return false // No recovery helps it.
+		}
+		return shard.NeedsRecovery || !shard.IsAvailable && len(descriptor.GetReplicas()) > 0 && !recovery.HasMemberQuorum(preview, descriptor)
 	})
 }
 
@@ -231,13 +243,17 @@ func (app *app) printRecoveryRisks(survey *recovery.Survey) {
 		app.printProgress(dataLossRisk, dataLossNodeIDs)
 	}
 	for _, shard := range plan.Shards {
-		if shard.LastEntry == nil {
+		if !recovery.HasMemberQuorum(plan, shard.Shard) {
+			app.printProgress("RISK: shard %d has lost its majority, so its keys %s stay unavailable for good.", shard.Shard.Id, shard.Shard.GetKeySpan())
+		} else if shard.LastEntry == nil {
 			app.printProgress("RISK: no node that answers has a usable replica of shard %d, so it stays unavailable.", shard.Shard.Id)
 		}
 	}
 }
 
-func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isConfirmed, detachesBackup bool) (*pb.ClusterStatus, error) {
+func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isConfirmed, detachesBackup bool,
+	destroyedIDs []identity.NodeID,
+) (*pb.ClusterStatus, error) {
 	app.printRecoveryRisks(survey)
 	if !isConfirmed {
 		if err := app.confirmAction("Found the successor?"); err != nil {
@@ -246,7 +262,7 @@ func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isC
 	}
 	successorID := rand.Uint64() | 1
 	err := app.runOperator(ctx, func(operator *recovery.Operator) error {
-		operator.DetachesBackup = detachesBackup
+		operator.DetachesBackup, operator.DestroyedNodeIDs = detachesBackup, destroyedIDs
 		_, err := operator.FoundSuccessor(survey, successorID)
 		return err
 	})
@@ -255,7 +271,7 @@ func (app *app) foundSuccessor(ctx context.Context, survey *recovery.Survey, isC
 	}
 	app.printProgress("Founded cluster %d. Wipe every other disk, settle the interrupted purges, and run 'tidemark recover finish'.", successorID)
 	app.endpoints = listMemberAddresses(survey)
-	if survey, err = app.surveyCluster(ctx); err != nil {
+	if survey, err = app.surveyCluster(ctx, nil); err != nil {
 		return nil, err
 	}
 	return app.getSurveyedStatus(ctx, survey, true)

@@ -33,7 +33,8 @@ func TestPlansOfRandomClusters(t *testing.T) {
 		counts["merges"] += cluster.mergeCount
 	}
 	t.Log(counts)
-	for _, name := range []string{"plans", "refusals", "planned splits", "kept logs", "children of logged splits", "joint configurations", "lost writes", "merges"} {
+	for _, name := range []string{"plans", "refusals", "planned splits", "kept logs", "children of logged splits", "joint configurations", "lost writes", "merges",
+		"lost majorities"} {
 		require.NotZero(t, counts[name], name)
 	}
 }
@@ -60,7 +61,7 @@ func (cluster *modelCluster) runRecoveryRound(counts map[string]int) (bool, erro
 	plan, err := MakePlan(reports, 2)
 	if errors.Is(err, ErrNoQuorum) && faultCount > 2 {
 		counts["refusals"]++
-		return false, nil
+		return false, cluster.checkPlanWithLostShards(reports, counts)
 	}
 	if err != nil {
 		return false, err
@@ -75,6 +76,34 @@ func (cluster *modelCluster) runRecoveryRound(counts map[string]int) (bool, erro
 	}
 	cluster.startSuccessor(plan, entries)
 	return len(entries) == len(plan.Shards), nil
+}
+
+// checkPlanWithLostShards declares every missing node destroyed. No shard without a quorum may then have a source.
+func (cluster *modelCluster) checkPlanWithLostShards(reports []*Report, counts map[string]int) error {
+	var destroyedIDs []identity.NodeID
+	for node := identity.NodeID(1); node <= modelNodeCount; node++ {
+		if cluster.disks[node] == nil {
+			destroyedIDs = append(destroyedIDs, node)
+		}
+	}
+	plan, err := MakePlan(reports, 2, destroyedIDs...)
+	if errors.Is(err, ErrNoQuorum) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	counts["lost majorities"]++
+	for _, planned := range plan.Shards {
+		hasQuorum := planned.Shard.HasQuorum(func(id identity.ReplicaID) bool { return cluster.disks[id.GetNode()] != nil })
+		if !hasQuorum && (planned.LastEntry != nil || isSystem(planned.Shard)) {
+			return fmt.Errorf("shard %d continues without a quorum", planned.Shard.Id)
+		}
+	}
+	entries, err := cluster.selectEntries(plan, counts)
+	if err := errors.Join(err, ValidateRequest(&Request{ClusterId: 1, Plan: plan})); err != nil {
+		return err
+	}
+	return cluster.checkWrites(plan, entries, false, counts)
 }
 
 // damageNode removes the node from backups, to mark it as faulty.

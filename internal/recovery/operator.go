@@ -17,6 +17,8 @@ var ErrUnreachable = errors.New("no node of a cluster answers at the endpoints")
 type Operator struct {
 	// DetachesBackup makes a successor detach the backup repository, instead of taking it over.
 	DetachesBackup bool
+	// DestroyedNodeIDs have no disks any more. A data shard that has no quorum without them stays unavailable in the successor.
+	DestroyedNodeIDs []identity.NodeID
 	// Endpoints are the addresses through which it finds the other nodes.
 	Endpoints []string
 	// SendRequest returns the answer of each address, or nil for one that gives none.
@@ -127,7 +129,7 @@ func isWaitingFor(report *Report, plan *Plan) bool {
 }
 
 // findUndeliveredPlan returns a plan that one node has stored and another waits for, or nil. It skips a plan that can no longer
-// reach a quorum of each shard, because its waiting nodes may be needed in another.
+// reach a quorum of each shard that had one, because its waiting nodes may be needed in another.
 func findUndeliveredPlan(reports []*Report) *Plan {
 	isChecked := map[uint64]bool{0: true}
 	for _, holder := range reports {
@@ -143,7 +145,7 @@ func findUndeliveredPlan(reports []*Report) *Plan {
 			}
 		}
 		if isAwaited && !slices.ContainsFunc(plan.Shards, func(shard *recoverypb.ShardPlan) bool {
-			return !shard.Shard.HasQuorum(func(id identity.ReplicaID) bool { return isReachable[id.GetNode()] })
+			return HasMemberQuorum(plan, shard.Shard) && !shard.Shard.HasQuorum(func(id identity.ReplicaID) bool { return isReachable[id.GetNode()] })
 		}) {
 			return plan
 		}
@@ -180,7 +182,7 @@ func (operator *Operator) SurveyCluster() (*Survey, error) {
 		survey := &Survey{HasResumed: undelivered != nil}
 		survey.Reports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() != id })
 		survey.otherReports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() == id })
-		survey.Preview, survey.Refusal = MakePlan(survey.Reports, 0)
+		survey.Preview, survey.Refusal = MakePlan(survey.Reports, 0, operator.DestroyedNodeIDs...)
 		hasSuccessor := slices.ContainsFunc(reports, func(other *Report) bool {
 			return other.GetClusterID() != id && slices.Contains(other.ClusterIds, id)
 		})
@@ -234,7 +236,7 @@ func (operator *Operator) FoundSuccessor(survey *Survey, successorID uint64) (*P
 	if other := findUndeliveredPlan(slices.Concat(reports, survey.otherReports)); other != nil {
 		return nil, fmt.Errorf("another run of the command is founding cluster %d", other.SuccessorId)
 	}
-	plan, err := MakePlan(reports, successorID)
+	plan, err := MakePlan(reports, successorID, operator.DestroyedNodeIDs...)
 	if err == nil {
 		err = operator.addBackupToPlan(plan, reports, len(survey.ListMissingNodes()) > 0)
 	}

@@ -40,8 +40,8 @@ type (
 var ErrNoQuorum = errors.New("recovery cannot replace a lost majority")
 
 // MakePlan returns the plan of a successor whose members gave reports, which are of one cluster. It is a pure function,
-// and does not depend on their order.
-func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
+// and does not depend on their order. A data shard without a quorum stays unavailable if its missing voters are among destroyedIDs.
+func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.NodeID) (*Plan, error) {
 	reports = slices.SortedFunc(slices.Values(reports), func(left, right *Report) int { return cmp.Compare(left.NodeId, right.NodeId) })
 	plan := &Plan{SuccessorId: successorID}
 	var logs []*Log
@@ -87,8 +87,9 @@ func MakePlan(reports []*Report, successorID uint64) (*Plan, error) {
 			source.plan.ResolvedThrough = 0
 		}
 	}
+	isDestroyed := func(id identity.NodeID) bool { return slices.Contains(destroyedIDs, id) || reports[0].Plan.IsExcluded(id) }
 	for _, plansSystem := range []bool{true, false} {
-		if err := planKeySpace(plan, plansSystem, sources, known); err != nil {
+		if err := planKeySpace(plan, plansSystem, sources, known, isDestroyed); err != nil {
 			return nil, err
 		}
 	}
@@ -124,7 +125,7 @@ func recordKeptPurges(sources []*source) {
 }
 
 // planKeySpace appends the system shards or the data shards to plan. Each key goes to the newest source that has it.
-func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.ShardDescriptor) error {
+func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.ShardDescriptor, isDestroyed func(identity.NodeID) bool) error {
 	newest := routing.NewCache()
 	for _, descriptor := range known {
 		if isSystem(descriptor) == plansSystem {
@@ -133,7 +134,7 @@ func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.S
 	}
 	// A descriptor that is newer than every source shows who has the shard's later writes.
 	for _, route := range newest.List(keyspan.Span{}) {
-		if err := checkQuorum(plan, route.Shard); err != nil {
+		if err := checkQuorumOrLoss(plan, route.Shard, isDestroyed); err != nil {
 			return err
 		}
 	}
@@ -162,10 +163,8 @@ func planKeySpace(plan *Plan, plansSystem bool, sources []*source, known []*pb.S
 		}
 	}
 	slices.SortFunc(shards, func(left, right *recoverypb.ShardPlan) int { return bytes.Compare(left.Shard.Start, right.Shard.Start) })
-	for _, planned := range shards {
-		if err := checkQuorum(plan, planned.Shard); err != nil {
-			return err
-		}
+	if err := markLostShards(plan, shards, newest, isDestroyed); err != nil {
+		return err
 	}
 	plan.Shards = append(plan.Shards, shards...)
 	return nil
@@ -215,19 +214,6 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 		})
 	}
 	return shards
-}
-
-func checkQuorum(plan *Plan, descriptor *pb.ShardDescriptor) error {
-	if descriptor.HasQuorum(func(id identity.ReplicaID) bool { return plan.FindMember(id.GetNode()) != nil }) {
-		return nil
-	}
-	var missingIDs []identity.NodeID
-	for _, member := range descriptor.Replicas {
-		if member.IsVoter() && plan.FindMember(member.GetNode()) == nil {
-			missingIDs = append(missingIDs, member.GetNode())
-		}
-	}
-	return fmt.Errorf("%w: shard %d has no quorum without nodes %v; start them", ErrNoQuorum, descriptor.Id, missingIDs)
 }
 
 // ValidateRequest returns an error for a request that a node must not store.

@@ -15,36 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/recovery"
 )
-
-func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, configureThreeVotersOnSevenMachines)
-	scenario.assignVoters(identity.DirectoryShardID, 0, 1, 2)
-	scenario.assignVoters(firstShard, 0, 1, 2)
-	scenario.assignVoters(firstShard+1, 2, 3, 4)
-	scenario.servePut(scenario.machines[0], 1)
-	for index, stopped := range scenario.machines {
-		if index == 2 || index == 3 {
-			stopped.powerOff(forever)
-		} else {
-			stopped.powerOff(time.Millisecond)
-		}
-	}
-	scenario.runFor(10 * time.Second)
-	require.NotNil(t, scenario.serveWrite(scenario.machines[0], scenario.makePut(2)).Error)
-
-	survey, err := scenario.newOperator(scenario.listRunning(), func(time.Duration) bool { return true }).SurveyCluster()
-	require.NoError(t, err)
-	if !assert.NoError(knownbug.ExpectFailure(t, "lost-shard-blocks-recovery"), survey.Refusal) {
-		require.ErrorIs(t, survey.Refusal, recovery.ErrNoQuorum)
-		return
-	}
-	scenario.recoverAmong(scenario.listRunning())
-	scenario.runFor(10 * time.Second)
-	require.True(t, scenario.hasRow(scenario.machines[0], 1))
-}
 
 func TestAnswerToAJoinDoesNotGrowWithEachRecovery(t *testing.T) {
 	t.Parallel()
