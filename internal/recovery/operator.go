@@ -183,6 +183,7 @@ func (operator *Operator) SurveyCluster() (*Survey, error) {
 		survey.Reports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() != id })
 		survey.otherReports = slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report.GetClusterID() == id })
 		survey.Preview, survey.Refusal = MakePlan(survey.Reports, 0, operator.DestroyedNodeIDs...)
+		operator.excludeDecommissionedVoters(survey)
 		hasSuccessor := slices.ContainsFunc(reports, func(other *Report) bool {
 			return other.GetClusterID() != id && slices.Contains(other.ClusterIds, id)
 		})

@@ -85,7 +85,7 @@ func TestRecoveredShardDoesNotWaitForADecommissionedVoter(t *testing.T) {
 		return scenario.serveWrite(scenario.machines[0], scenario.makePut(1)).Error
 	}
 	require.Nil(t, tryPutAfterRecovery(false))
-	assert.Nil(knownbug.ExpectFailure(t, "recovery-waits-for-decommissioned-voter"), tryPutAfterRecovery(true))
+	assert.Nil(t, tryPutAfterRecovery(true))
 }
 
 func TestRecoveryUsesTheBallastOfAFullDisk(t *testing.T) {
