@@ -14,6 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/server/backend"
 )
 
+const minExchangeDelay, maxExchangeDelay = 500 * time.Millisecond, 5 * time.Second
+
 var errExcluded = errors.New("a recovery has excluded this disk")
 
 // addressTable holds the addresses that restarted members have given. The directory needs them to elect a
@@ -34,10 +36,30 @@ func (table *addressTable) addAddress(nodeID uint32, address string) map[uint32]
 	return maps.Clone(table.addresses)
 }
 
+// listAddresses returns the addresses in ascending order.
+func (table *addressTable) listAddresses() []string {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return slices.Sorted(maps.Values(table.addresses))
+}
+
+// AnnounceFrozenNode gives this node's address to the nodes at the --join addresses until ctx ends. They forget it
+// in each restart, and "tidemark recover" finds a node with a new address only through them.
+func (server *Server) AnnounceFrozenNode(ctx context.Context) {
+	stored := server.identity.Load()
+	for {
+		server.probeAddresses(ctx, server.options.JoinAddresses, &pb.ProbeRequest{ClusterId: uint64(stored.ClusterID), NodeId: uint32(stored.NodeID)})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(minExchangeDelay):
+		}
+	}
+}
+
 // ExchangeAddresses repeats CheckJoinAddresses until the node has reached the directory, or ctx ends.
 func (server *Server) ExchangeAddresses(ctx context.Context) {
-	const minDelay, maxDelay = 500 * time.Millisecond, 5 * time.Second
-	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
+	for delay := minExchangeDelay; ; delay = min(2*delay, maxExchangeDelay) {
 		select {
 		case <-ctx.Done():
 			return

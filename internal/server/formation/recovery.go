@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -103,7 +104,7 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 	if err != nil {
 		return nil, err
 	}
-	for _, address := range server.options.JoinAddresses {
+	for _, address := range slices.Concat(server.options.JoinAddresses, server.memberAddresses.listAddresses()) {
 		report.Peers = append(report.Peers, &pb.NodeAddress{Address: address})
 	}
 	return report, nil
