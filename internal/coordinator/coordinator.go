@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -55,6 +56,8 @@ type Options struct {
 	CheckPeer func(identity.NodeID) *pb.Error
 	// MayHaveGate is false only if the cluster is known to lack the gate.
 	MayHaveGate func(version.Gate) bool
+	// LostSpans are the keys of the data shards that the last recovery has left without a log. They are in order, and do not touch.
+	LostSpans []keyspan.Span
 }
 
 // Stats counts a coordinator's work.

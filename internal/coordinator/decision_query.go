@@ -24,6 +24,18 @@ func (coordinator *Coordinator) observeBlockedRead(shardID identity.ShardID, pre
 
 // queryDecision discards prepared if its write can no longer commit. done gets ShardResponse.commits_above for commitBound.
 func (led *ledShard) queryDecision(prepared *shard.PreparedWrite, commitBound hlc.Timestamp, done func(commitsAbove bool)) {
+	discard := func() {
+		// A retry of the write may prepare the part again, and commit, before this command is logged.
+		resolve := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{
+			Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey), PreparedThrough: prepared.GetLastPrepareTimestamp(),
+		}}
+		led.propose(led.queryJob, &shardpb.Command{Kind: resolve}, nil, func(shard.Result) { done(false) })
+	}
+	// If another shard has applied the change, FindSplitPolicy reports that before any policy runs again.
+	if prepared.Part.SealChange.GetRetention() != nil && led.coordinator.isLostKey(prepared.HomeKey) {
+		discard()
+		return
+	}
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{GetDecision: prepared.Part.Id, CommitBound: uint64(commitBound)}
 	}
@@ -36,11 +48,7 @@ func (led *ledShard) queryDecision(prepared *shard.PreparedWrite, commitBound hl
 			done(false)
 			return
 		}
-		// A retry of the write may prepare the part again, and commit, before this command is logged.
-		discard := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{
-			Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey), PreparedThrough: prepared.GetLastPrepareTimestamp(),
-		}}
-		led.propose(led.queryJob, &shardpb.Command{Kind: discard}, nil, func(shard.Result) { done(false) })
+		discard()
 	}).start()
 }
 

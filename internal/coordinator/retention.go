@@ -29,7 +29,7 @@ func (coordinator *Coordinator) CheckRetentionChange(change *pb.SealChange, done
 			done(response)
 		}).start()
 	}
-	job.visitShards(spanSet{change.Span.GetKeySpan()}, listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
+	job.visitShards(convertSpans(coordinator.SkipLostSpans(change.Span)), listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
 		job.isCancelled = true
 		done(effect, failure)
 	})

@@ -19,8 +19,8 @@ type boundPolicies struct {
 }
 
 // FindSplitPolicy calls done with a policy that only some shards of its span have, or with nil. Only a recovery leaves one.
-// It skips lostSpans, which are those of the shards without a copy, in order, and compares the shards around them.
-func (coordinator *Coordinator) FindSplitPolicy(lostSpans []keyspan.Span, done func(*pb.RetentionPolicy, *pb.Error)) {
+// It skips the lost shards, and compares the shards around them.
+func (coordinator *Coordinator) FindSplitPolicy(done func(*pb.RetentionPolicy, *pb.Error)) {
 	job, bounds := &job{coordinator: coordinator, timeout: requestTimeout}, map[string]boundPolicies{}
 	// readPolicies asks the shard of key for the policies that cross bound, even if bound is that shard's end.
 	readPolicies := func(key, bound []byte, done func([]*pb.RetentionPolicy, *coordinatorpb.ShardResponse)) {
@@ -49,7 +49,7 @@ func (coordinator *Coordinator) FindSplitPolicy(lostSpans []keyspan.Span, done f
 			})
 		})
 	}
-	lostSpans = keyspan.Merge(lostSpans)
+	lostSpans := coordinator.options.LostSpans
 	job.visitShards(spanSet{{}}, listRemainingSpans(lostSpans), visit, func(_ hlc.Timestamp, failure *pb.Error) {
 		if job.isCancelled = true; failure != nil {
 			done(nil, failure)

@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
@@ -18,13 +17,7 @@ func (node *Node) FinishRecovery(rolesCheck *directory.Change, done func(*pb.Err
 		node.Directory.FinishRecovery(rolesCheck, done)
 		return
 	}
-	var lostSpans []keyspan.Span // A shard without a copy never serves again.
-	for _, planned := range node.Directory.GetRecoveries().GetLastPlan().ListDataShards() {
-		if planned.LastEntry == nil {
-			lostSpans = append(lostSpans, planned.Shard.GetKeySpan())
-		}
-	}
-	node.Coordinator.FindSplitPolicy(lostSpans, func(policy *pb.RetentionPolicy, failure *pb.Error) {
+	node.Coordinator.FindSplitPolicy(func(policy *pb.RetentionPolicy, failure *pb.Error) {
 		switch {
 		case failure != nil:
 			done(failure)

@@ -132,6 +132,7 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
+		LostSpans: config.Recovery.History.GetLastPlan().ListLostSpans(),
 		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
 		MayHaveGate: func(gate version.Gate) bool {
 			return gate.IsEnabled(node.Directory.GetClusterVersion()) || !node.Directory.IsSynced()

@@ -87,7 +87,9 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 			source.plan.ResolvedThrough = 0
 		}
 	}
-	isDestroyed := func(id identity.NodeID) bool { return slices.Contains(destroyedIDs, id) || reports[0].Plan.IsExcluded(id) }
+	isDestroyed := func(id identity.NodeID) bool {
+		return slices.Contains(destroyedIDs, id) || reports[0].Plan.IsExcluded(id)
+	}
 	for _, plansSystem := range []bool{true, false} {
 		if err := planKeySpace(plan, plansSystem, sources, known, isDestroyed); err != nil {
 			return nil, err

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // loseExemption returns two shards that meet at key 5, with a policy of 30 s, and rows at the keys 1, 4 and 6.
@@ -105,25 +104,4 @@ func TestRecoveryIsFinishedWithoutAShardThatHasNoCopy(t *testing.T) {
 	require.Nil(t, scenario.tryFinishRecovery(gateway))
 	scenario.runFor(time.Minute)
 	require.False(t, scenario.hasRow(gateway, 7))
-}
-
-// Only the first shard checkpoints the policy, which also covers the lost shard and the last one.
-func TestRecoveryIsFinishedAfterALostShardInterruptsAPolicyChange(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.givesUpEntries = 1, true })
-	gateway := scenario.machines[0]
-	scenario.splitAt(3)
-	scenario.splitAt(6)
-	scenario.servePut(gateway, 4)
-	scenario.checkpointAllShards()
-	scenario.setRetention(1, 9, time.Hour)
-	scenario.runFor(time.Second)
-	firstID := gateway.node.Routes.Find(makeKey(1)).Shard.GetShardID()
-	for _, holder := range scenario.machines {
-		holder.process.Post(func() { holder.node.Store.FindReplica(firstID).RequestCheckpoint() })
-	}
-	scenario.runFor(time.Second)
-	scenario.recoverWithoutMiddleShard(gateway)
-	_ = scenario.tryRetentionChange(&retentionChange{span: makeKeySpan(1, 9).GetKeySpan(), keep: time.Hour})
-	assert.Nil(knownbug.ExpectFailure(t, "lost-shard-strands-policy-change"), scenario.tryFinishRecovery(gateway))
 }

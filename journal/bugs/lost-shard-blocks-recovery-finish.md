@@ -10,7 +10,7 @@ retention policy removed nothing, and it refused every new purge name without `-
 **Cause:** The [comparison of policies](known-recovery-splits-retention-change.md) read every shard, and one without a copy never serves again.
 
 **Fix:** It skips the shards for which the last plan has no log, and compares their neighbors about the policies that reach both. Such a
-disagreement still refuses the call, and has no repair, because a change of that policy needs the lost shard.
+disagreement still refuses the call, until [that policy is changed](lost-shard-strands-policy-change.md).
 
 **Test:** `TestRecoveryIsFinishedWithoutAShardThatHasNoCopy` in `internal/simulation`, and
 `TestShardsAroundALostOneAgreeOnlyAboutThePoliciesThatReachBoth` in `internal/coordinator`.

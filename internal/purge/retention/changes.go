@@ -50,8 +50,9 @@ func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionR
 		done(nil, refusal)
 		return
 	}
+	spans := service.Coordinator.SkipLostSpans(request.Span) // The first of them has the home shard.
 	change := &pb.SealChange{
-		Span: request.Span, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
+		Span: &pb.Span{Start: spans[0].GetStart(), End: spans[len(spans)-1].GetEnd()}, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
 		Retention: &pb.RetentionChange{Span: request.Span, KeepNanoseconds: uint64(call.Keep)},
 	}
 	if request.IsDryRun {
@@ -96,7 +97,7 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 			if request.AllowLarge {
 				done(response, nil)
 			} else {
-				service.Limits.CheckLimits([]*pb.Span{request.Span}, cutoff, func(failure *pb.Error) { done(response, failure) })
+				service.Limits.CheckLimits(service.Coordinator.SkipLostSpans(request.Span), cutoff, func(failure *pb.Error) { done(response, failure) })
 			}
 		}
 	})

@@ -148,7 +148,7 @@ func (service *Service) SendPurge(write *pb.WriteRequest, respond store.Responde
 
 // IssueSealFence returns the fence for a change of the seals of valid spans.
 func (service *Service) IssueSealFence(spans []*pb.Span, done func(*pb.Fence, *pb.Error)) {
-	service.FindCutoff(spans, func(token uint64, failure *pb.Error) { done(&pb.Fence{Token: token}, failure) })
+	service.FindCutoff(service.options.Coordinator.SkipLostSpans(spans...), func(token uint64, failure *pb.Error) { done(&pb.Fence{Token: token}, failure) })
 }
 
 // ChangeSeal seals or unseals the span of a valid request for user, on all of its shards or on none.

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // Compare orders two log ends as Raft's elections do. Nil is below every entry.
@@ -66,6 +67,17 @@ func (plan *Plan) ListSystemShards() []*ShardPlan {
 
 // ListDataShards returns the data shards in key order.
 func (plan *Plan) ListDataShards() []*ShardPlan { return plan.Shards[len(plan.ListSystemShards()):] }
+
+// ListLostSpans returns the union of the data shards without a log, which never serve in the successor. plan may be nil.
+func (plan *Plan) ListLostSpans() []keyspan.Span {
+	var spans []keyspan.Span
+	for _, planned := range plan.GetShards() {
+		if planned.LastEntry == nil && !planned.Shard.GetShardID().IsSystem() {
+			spans = append(spans, planned.Shard.GetKeySpan())
+		}
+	}
+	return keyspan.Merge(spans)
+}
 
 // FindShard returns the plan of descriptor's shard, or nil if the successor has created it. plan may be nil.
 func (plan *Plan) FindShard(descriptor *pb.ShardDescriptor) *ShardPlan {
