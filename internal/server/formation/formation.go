@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -221,17 +222,21 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *NodeIdentity) 
 		return err
 	}
 	address := members[rand.IntN(len(members))].address
-	response, err := callFormation(ctx, server.Credentials, address, joinTimeout,
-		func(ctx context.Context, client pb.FormationClient) (*pb.JoinResponse, error) {
-			return client.Join(ctx, &pb.JoinRequest{Token: stored.Token, Address: server.AdvertiseAddress,
-				Zone: server.Zone, MaxVersion: server.options.MaxVersion})
-		})
+	response, err := requestJoin(ctx, server.Credentials, address,
+		&pb.JoinRequest{Token: stored.Token, Address: server.AdvertiseAddress, Zone: server.Zone, MaxVersion: server.options.MaxVersion})
 	if code := status.Code(err); code == codes.InvalidArgument || code == codes.PermissionDenied {
 		return fmt.Errorf("%s refuses this node: %s", address, status.Convert(err).Message())
 	} else if err != nil {
 		return fmt.Errorf("%w to register through %s: %s", errNotYet, address, status.Convert(err).Message())
 	}
 	return stored.adoptRegistration(response)
+}
+
+// requestJoin accepts an answer of any size that gRPC can send, because the node must keep the plans of all recoveries, which it contains.
+func requestJoin(ctx context.Context, credentials *security.NodeCredentials, address string, request *pb.JoinRequest) (*pb.JoinResponse, error) {
+	return callFormation(ctx, credentials, address, joinTimeout, func(ctx context.Context, client pb.FormationClient) (*pb.JoinResponse, error) {
+		return client.Join(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	})
 }
 
 // storeToken makes the token of a node without a cluster durable.
