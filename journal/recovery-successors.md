@@ -57,8 +57,8 @@ In one run on a busy machine, the command took 1.1 s for 19 of 20 nearly empty n
 
 With a backup repository and a missing node, the command also [watches the repository](bugs/recovery-partitioned-history.md) for 14 s.
 
-Every shard stops for a recovery of one. Missing nodes must be emptied. A shard that has lost its majority blocks the recovery of all others, which earlier
-releases allowed. The plan could replace such voters with one more entry; that was not built. Nodes keep every plan, with one record for each shard.
+Every shard stops for a recovery of one. Missing nodes must be emptied. A data shard that has lost its majority
+[stays unavailable](bugs/lost-shard-blocks-recovery.md), once the operator has stated that its missing voters are destroyed. Nodes keep every plan, with one record for each shard.
 
 ## The protocol
 

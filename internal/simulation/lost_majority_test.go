@@ -4,26 +4,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/recovery"
 )
 
-func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
-	t.Parallel()
-	const intactKey, lostKey = 1, 9
+const intactShardKey, lostShardKey = 1, 9
+
+// recoverWithoutOneMajority returns a successor in which the second data shard has only its replica on survivor.
+func recoverWithoutOneMajority(t *testing.T, isCheckpointed bool) (_ *scenario, gateway, survivor *machine) {
 	scenario := startScenario(t, 1, func(parameters *parameters) {
 		configureThreeVotersOnSevenMachines(parameters)
+		configureHolds(parameters)
 		parameters.givesUpEntries = true
 	})
-	gateway, survivor := scenario.machines[0], scenario.machines[4]
+	gateway, survivor = scenario.machines[0], scenario.machines[4]
 	scenario.assignVoters(identity.DirectoryShardID, 0, 1, 2)
 	scenario.assignVoters(firstShard, 0, 1, 2)
 	scenario.assignVoters(firstShard+1, 2, 3, 4)
-	require.EqualValues(t, firstShard+1, gateway.node.Routes.Find(makeKey(lostKey)).Shard.Id)
-	scenario.servePut(gateway, intactKey)
-	scenario.servePut(gateway, lostKey)
+	require.EqualValues(t, firstShard+1, gateway.node.Routes.Find(makeKey(lostShardKey)).Shard.Id)
+	scenario.servePut(gateway, intactShardKey)
+	scenario.servePut(gateway, lostShardKey)
+	if isCheckpointed {
+		scenario.runFor(time.Second)
+		scenario.checkpointAllShards()
+	}
 	for index, stopped := range scenario.machines {
 		if index == 2 || index == 3 {
 			stopped.powerOff(forever)
@@ -51,11 +60,17 @@ func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
 	require.NoError(t, survey.Refusal)
 	_, err = operator.FoundSuccessor(survey, 7)
 	require.NoError(t, err)
+	return scenario, gateway, survivor
+}
+
+func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	scenario, gateway, survivor := recoverWithoutOneMajority(t, false)
 	requireOnlyIntactShardServes := func() {
 		scenario.runFor(10 * time.Second)
-		require.True(t, scenario.hasRow(gateway, intactKey))
+		require.True(t, scenario.hasRow(gateway, intactShardKey))
 		scenario.servePut(survivor, 2)
-		require.NotNil(t, scenario.serveWrite(survivor, scenario.makePut(lostKey)).Error)
+		require.NotNil(t, scenario.serveWrite(survivor, scenario.makePut(lostShardKey)).Error)
 		require.False(t, isRecovered(survivor))
 		require.Nil(t, scenario.tryFinishRecovery(gateway))
 	}
@@ -65,4 +80,18 @@ func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
 	scenario.recoverAmong(scenario.listRunning())
 	requireOnlyIntactShardServes()
 	require.NoError(t, scenario.failure)
+}
+
+func TestReplicaOfALostShardDelaysNoErasureInOtherShards(t *testing.T) {
+	t.Parallel()
+	isPurgeErased := func(isCheckpointed bool) bool {
+		scenario, gateway, _ := recoverWithoutOneMajority(t, isCheckpointed)
+		scenario.runFor(10 * time.Second)
+		require.Nil(t, scenario.tryFinishRecovery(gateway))
+		receipt := scenario.purgeKeys(intactShardKey, intactShardKey+1)
+		scenario.runFor(2 * scenario.erasureDeadline)
+		return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED
+	}
+	require.True(t, isPurgeErased(true))
+	assert.True(knownbug.ExpectFailure(t, "lost-shard-replica-blocks-erasure"), isPurgeErased(false))
 }

@@ -18,3 +18,4 @@ shard of receipts has no quorum, or if an outdated log of another shard would se
 with the statement: 1,408 of the 4,038 refusals in 20,000 seeds then get a plan, which reports every lost write as given up.
 
 **Cost:** One flag. No format changes.
+The shard's last replica can [block the erasure of other purges](lost-shard-replica-blocks-erasure.md).
