@@ -51,8 +51,9 @@ func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionR
 		done(nil, refusal)
 		return
 	}
+	spans := service.Coordinator.SkipLostSpans(request.Span) // The first of them has the home shard.
 	change := &pb.SealChange{
-		Span: request.Span, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
+		Span: &pb.Span{Start: spans[0].GetStart(), End: spans[len(spans)-1].GetEnd()}, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
 		Retention: &pb.RetentionChange{Span: request.Span, KeepNanoseconds: uint64(call.Keep)},
 	}
 	if request.IsDryRun {
@@ -106,8 +107,9 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 // checkLimits applies the limits of a purge to the keys of span that no inner policy governs. Before version.InnerPolicyFences
 // it measures all of span, because an inner policy could be removed before the change commits.
 func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	parts := service.Coordinator.SkipLostSpans(span)
 	if service.CheckGate(version.InnerPolicyFences, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "limits without inner policies") != nil {
-		service.Limits.CheckLimits([]*pb.Span{span}, cutoff, done)
+		service.Limits.CheckLimits(parts, cutoff, done)
 		return
 	}
 	var policySpans []keyspan.Span
@@ -115,6 +117,10 @@ func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done fu
 	addPage = func(policies []*pb.RetentionPolicy, next *coordinator.RetentionCursor, failure *pb.Error) {
 		for _, policy := range policies {
 			policySpans = append(policySpans, policy.Span.GetKeySpan())
+		}
+		if next == nil && failure == nil && len(parts) > 1 {
+			parts = parts[1:]
+			next = &coordinator.RetentionCursor{Span: parts[0].GetKeySpan()}
 		}
 		if next != nil {
 			service.Coordinator.ListRetention(*next, addPage)
@@ -128,9 +134,9 @@ func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done fu
 			done(failure)
 			return
 		}
-		service.Limits.CheckLimits(governed, cutoff, done)
+		service.Limits.CheckLimits(service.Coordinator.SkipLostSpans(governed...), cutoff, done)
 	}
-	service.Coordinator.ListRetention(coordinator.RetentionCursor{Span: span.GetKeySpan()}, addPage)
+	service.Coordinator.ListRetention(coordinator.RetentionCursor{Span: parts[0].GetKeySpan()}, addPage)
 }
 
 // subtractAge returns the timestamp that is age old at now, or the lowest valid cutoff.
