@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -12,39 +11,51 @@ import (
 	"github.com/wilvane/tidemark/internal/rowblock"
 )
 
-const (
-	// changeBatchLength is the number of change files whose pieces are in memory together.
-	changeBatchLength = 64
-	// recordOverheadBytes is the memory of a rowblock.Record without its key and value.
-	recordOverheadBytes = 80
-)
+// changeBatchLength is the highest number of indexes, or of pieces, that are downloaded together.
+const changeBatchLength = 64
+
+// changePiece is a piece whose records count through writerEnd.
+type changePiece struct {
+	*backuppb.Piece
+	file      *DataFile
+	writerEnd hlc.Timestamp
+}
+
+// getDownloadBytes returns the limit of one batch of downloads.
+func (reader *RowReader) getDownloadBytes() int { return max(reader.MaxChangeBytes/4, blockBytes) }
 
 // readChanges adds the records of run that follow the base, up to the part's timestamp or the end of the run's writer.
 func (reader *RowReader) readChanges(run *backuppb.Run) error {
 	writerEnd := getWriterEnd(reader.Part, Stream(run.Stream).GetWriterID())
-	addChange := func(record *rowblock.Record) { reader.addChange(record, hlc.Timestamp(writerEnd)) }
 	reached, end := max(run.StartTimestamp, reader.Part.Base.EndTimestamp), min(run.EndTimestamp, writerEnd)
 	if rollback := FindRollback(reader.Part, end); rollback != nil {
 		end = rollback.StartTimestamp
 	}
 	names, err := reader.repository.findChangeFiles(run, reached)
-	for batch := range slices.Chunk(names, changeBatchLength) {
+	for batch := range slices.Chunk(names, min(changeBatchLength, reader.getDownloadBytes()/indexPrefixBytes)) {
 		if err != nil || reached >= end {
 			break
 		}
-		pieces, blocks, errs := make([][]*backuppb.Piece, len(batch)), make([][]byte, len(batch)), make([]error, len(batch))
+		files, errs := make([]*DataFile, len(batch)), make([]error, len(batch))
 		_ = reader.repository.store.RunConcurrently(len(batch), func(index int) error {
-			pieces[index], blocks[index], errs[index] = reader.repository.readRunPieces(run, batch[index])
+			files[index], errs[index] = reader.repository.OpenDataFile(batch[index], false)
 			return nil // The file may not be needed.
 		})
-		for index := 0; index < len(batch) && reached < end && err == nil; index++ {
-			for _, piece := range pieces[index] {
+		var pieces []changePiece
+		for index := 0; index < len(batch) && reached < end; index++ {
+			if errs[index] != nil {
+				return errs[index]
+			}
+			for _, piece := range files[index].selectPieces(run) {
 				if piece.StartTimestamp <= reached {
 					reached = max(reached, piece.EndTimestamp)
 				}
+				if piece.ByteCount > 0 {
+					pieces = append(pieces, changePiece{piece, files[index], hlc.Timestamp(writerEnd)})
+				}
 			}
-			err = cmp.Or(errs[index], VisitRecords(blocks[index], addChange))
 		}
+		err = reader.addPieces(pieces)
 	}
 	if err == nil && reached < end {
 		err = newInvalidError(Stream(run.Stream).getPath(), fmt.Errorf("the changes after %s are missing", formatTimestamp(reached)))
@@ -77,52 +88,73 @@ func (file *DataFile) selectPieces(changes *backuppb.Run) []*backuppb.Piece {
 	})
 }
 
-func (repository *Repository) readRunPieces(run *backuppb.Run, name FileName) (pieces []*backuppb.Piece, blocks []byte, _ error) {
-	file, err := repository.OpenDataFile(name, false)
-	pieces = file.selectPieces(run)
-	for index := 0; index < len(pieces) && err == nil; index++ {
-		var next []byte
-		next, err = file.ReadPiece(pieces[index])
-		blocks = append(blocks, next...)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return pieces, blocks, nil
-}
-
-func (reader *RowReader) addChange(record *rowblock.Record, writerEnd hlc.Timestamp) {
-	switch {
-	case record.Commit <= hlc.Timestamp(reader.Part.Base.EndTimestamp) || record.Commit > writerEnd:
-	case FindRollback(reader.Part, uint64(record.Commit)) != nil:
-	case record.Kind == rowblock.RangeDelete:
-		reader.addRangeDelete(record)
-	case reader.Span.ContainsKey(record.Key):
-		copied, data := *record, slices.Concat(record.Key, record.Value)
-		copied.Key, copied.Value = data[:len(record.Key)], data[len(record.Key):]
-		reader.changes, reader.changeBytes = append(reader.changes, copied), reader.changeBytes+len(data)+recordOverheadBytes
-		if reader.changeBytes > reader.MaxChangeBytes {
-			reader.shortenSpan()
+// addPieces adds the versions and the range deletes of pieces.
+func (reader *RowReader) addPieces(pieces []changePiece) (err error) {
+	if reader.HoldTimestamp != 0 {
+		for _, piece := range pieces {
+			piece.Span, piece.file = nil, piece.file.copyWithoutIndex() // selectPieces was the last use of the span.
+			reader.heldPieces = append(reader.heldPieces, piece)
 		}
 	}
+	for len(pieces) > 0 && err == nil {
+		var rangeDeletes []byte // They are not verified until visitBatch returns.
+		pieces, err = reader.visitBatch(pieces, func(record *rowblock.Record) {
+			if record.Kind == rowblock.RangeDelete {
+				rangeDeletes = rowblock.AppendRecord(rangeDeletes, record)
+			} else {
+				reader.addVersion(record)
+			}
+		})
+		if err == nil {
+			err = rowblock.VisitRecords(rangeDeletes, reader.addRangeDelete)
+		}
+	}
+	return err
 }
 
-func (reader *RowReader) sortChanges() {
-	slices.SortFunc(reader.changes, func(left, right rowblock.Record) int {
-		return cmp.Or(bytes.Compare(left.Key, right.Key), cmp.Compare(right.Commit, left.Commit))
+// readDeferredVersions replaces the changes, which have all been returned, with the newest versions of deferredKey that remain.
+// heldPieces are newest first, so it reads little more than the pieces that have those versions.
+func (reader *RowReader) readDeferredVersions() (err error) {
+	through := reader.deferredThrough
+	reader.changes, reader.changeBytes, reader.deferredThrough = nil, 0, 0
+	reader.heldPieces = slices.DeleteFunc(reader.heldPieces, func(piece changePiece) bool { return piece.StartTimestamp >= uint64(through) })
+	for pieces := reader.heldPieces; len(pieces) > 0 && pieces[0].EndTimestamp > uint64(reader.deferredThrough) && err == nil; {
+		pieces, err = reader.visitBatch(pieces, func(record *rowblock.Record) {
+			if record.Kind != rowblock.RangeDelete && record.Commit <= through && slices.Equal(record.Key, reader.deferredKey) {
+				reader.addVersion(record)
+			}
+		})
+	}
+	reader.compactChanges()
+	return err
+}
+
+// visitBatch passes to visit the part's records in the first of pieces that fit in one batch of downloads, and returns the other
+// pieces. After an error, the visited records may be corrupt.
+func (reader *RowReader) visitBatch(pieces []changePiece, visit func(*rowblock.Record)) (remaining []changePiece, err error) {
+	filterRecords := func(piece changePiece) func(*rowblock.Record) {
+		return func(record *rowblock.Record) {
+			if record.Commit > hlc.Timestamp(reader.Part.Base.EndTimestamp) && record.Commit <= piece.writerEnd &&
+				FindRollback(reader.Part, uint64(record.Commit)) == nil {
+				visit(record)
+			}
+		}
+	}
+	count, freeBytes := 0, uint64(reader.getDownloadBytes())
+	for ; count < min(len(pieces), changeBatchLength) && pieces[count].ByteCount <= freeBytes; count++ {
+		freeBytes -= pieces[count].ByteCount
+	}
+	if count == 0 {
+		return pieces[1:], pieces[0].file.streamPiece(pieces[0].Piece, reader.getDownloadBytes(), filterRecords(pieces[0]))
+	}
+	blocks, errs := make([][]byte, count), make([]error, count)
+	_ = reader.repository.store.RunConcurrently(count, func(index int) error {
+		blocks[index], errs[index] = pieces[index].file.ReadPiece(pieces[index].Piece)
+		return nil
 	})
-}
-
-// shortenSpan drops the keys that have about the upper half of the changes, but never the first key.
-func (reader *RowReader) shortenSpan() {
-	reader.sortChanges()
-	keptBytes := 0
-	for index, change := range reader.changes {
-		if keptBytes >= reader.changeBytes/2 && !bytes.Equal(change.Key, reader.changes[index-1].Key) {
-			reader.Span.End, reader.changes = bytes.Clone(change.Key), slices.Delete(reader.changes, index, len(reader.changes))
-			break
-		}
-		keptBytes += len(change.Key) + len(change.Value) + recordOverheadBytes
+	err = cmp.Or(errs...)
+	for index := 0; index < count && err == nil; index++ {
+		err = VisitRecords(blocks[index], filterRecords(pieces[index]))
 	}
-	reader.changeBytes, reader.MaxChangeBytes = keptBytes, max(reader.MaxChangeBytes, keptBytes+keptBytes/4)
+	return pieces[count:], err
 }

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -14,8 +15,12 @@ import (
 	"github.com/wilvane/tidemark/internal/rowblock"
 )
 
-// indexPrefixBytes is the size of the first read of a data file, which usually includes its index.
-const indexPrefixBytes = 32 << 10
+const (
+	// indexPrefixBytes is the size of the first read of a data file, which usually includes its index.
+	indexPrefixBytes = 32 << 10
+	// verificationReadBytes limits one read of VerifyFiles. It exceeds the usual file of a base.
+	verificationReadBytes = 20 << 20
+)
 
 // FileBuilder encodes a data file in memory. The zero value has no pieces.
 type FileBuilder struct {
@@ -88,27 +93,78 @@ type DataFile struct {
 
 // OpenDataFile reads the index of a file and, if needsAllPieces is set, the rest with the same request.
 func (repository *Repository) OpenDataFile(name FileName, needsAllPieces bool) (*DataFile, error) {
-	index, minBytes := new(backuppb.FileIndex), indexPrefixBytes
 	if needsAllPieces {
-		minBytes = objectstore.Unlimited
+		return repository.openWithPrefix(name, objectstore.Unlimited)
 	}
+	return repository.openWithPrefix(name, indexPrefixBytes)
+}
+
+func (repository *Repository) openWithPrefix(name FileName, minBytes int) (*DataFile, error) {
+	index := new(backuppb.FileIndex)
 	prefix, payloadOffset, err := repository.readPrefix(name.getPath(), minBytes, index)
 	return &DataFile{Name: name, Pieces: index.Pieces, repository: repository, prefix: prefix, payloadOffset: payloadOffset}, err
 }
 
-// ReadPiece returns the verified blocks of piece, for VisitRecords.
-func (file *DataFile) ReadPiece(piece *backuppb.Piece) (blocks []byte, err error) {
-	offset, byteCount := file.payloadOffset+int(piece.Offset), int(piece.ByteCount)
+// copyWithoutIndex returns a file that reads the same pieces, and retains none of the downloaded bytes.
+func (file *DataFile) copyWithoutIndex() *DataFile {
+	return &DataFile{Name: file.Name, repository: file.repository, payloadOffset: file.payloadOffset}
+}
+
+// readPayload returns fewer than byteCount bytes if the file ends.
+func (file *DataFile) readPayload(payloadOffset, byteCount int) ([]byte, error) {
+	offset := file.payloadOffset + payloadOffset
 	if offset+byteCount <= len(file.prefix) {
-		blocks = file.prefix[offset : offset+byteCount]
-	} else if byteCount > 0 {
-		blocks, err = file.repository.readRange(file.Name.getPath(), offset, byteCount)
+		return file.prefix[offset : offset+byteCount], nil
+	} else if byteCount == 0 {
+		return nil, nil
 	}
-	if actual := xxhash.Sum64(blocks); err == nil && actual != piece.Checksum {
-		err = newInvalidError(file.Name.getPath(), fmt.Errorf("%d bytes at offset %d are corrupt or truncated: expected checksum %#x, actual %#x",
-			byteCount, offset, piece.Checksum, actual))
+	return file.repository.readRange(file.Name.getPath(), offset, byteCount)
+}
+
+func (file *DataFile) verifyChecksum(piece *backuppb.Piece, actual uint64) error {
+	if actual == piece.Checksum {
+		return nil
 	}
-	return blocks, err
+	return newInvalidError(file.Name.getPath(), fmt.Errorf("%d bytes at offset %d are corrupt or truncated: expected checksum %#x, actual %#x",
+		piece.ByteCount, file.payloadOffset+int(piece.Offset), piece.Checksum, actual))
+}
+
+// ReadPiece returns the verified blocks of piece, for VisitRecords.
+func (file *DataFile) ReadPiece(piece *backuppb.Piece) ([]byte, error) {
+	blocks, err := file.readPayload(int(piece.Offset), int(piece.ByteCount))
+	if err != nil {
+		return nil, err
+	}
+	return blocks, file.verifyChecksum(piece, xxhash.Sum64(blocks))
+}
+
+// streamPiece is ReadPiece and VisitRecords with reads of at most readBytes. The checksum covers the whole piece, so after an
+// error the visited records may be corrupt.
+func (file *DataFile) streamPiece(piece *backuppb.Piece, readBytes int, visit func(*rowblock.Record)) error {
+	var undecoded []byte
+	var decodeError error
+	digest := xxhash.New()
+	for offset, end := int(piece.Offset), int(piece.Offset+piece.ByteCount); offset < end; offset += readBytes {
+		byteCount := min(readBytes, end-offset)
+		data, err := file.readPayload(offset, byteCount)
+		if err != nil {
+			return err
+		}
+		if _, _ = digest.Write(data); len(data) < byteCount {
+			break
+		} else if decodeError != nil { // The checksum decides which error is reported.
+			continue
+		}
+		if len(undecoded) > 0 {
+			data = append(undecoded, data...)
+		}
+		completeBytes := measureCompleteBlocks(data)
+		decodeError, undecoded = VisitRecords(data[:completeBytes], visit), bytes.Clone(data[completeBytes:])
+	}
+	if err := cmp.Or(file.verifyChecksum(piece, digest.Sum64()), decodeError); err != nil {
+		return err
+	}
+	return VisitRecords(undecoded, visit) // It fails unless the last block was complete.
 }
 
 // VisitRecords passes the records in the result of ReadPiece to visit, which must not retain their keys and values.
@@ -121,10 +177,11 @@ func (repository *Repository) VerifyFiles(run *backuppb.Run) error {
 	names, err := repository.FindFiles(Stream(run.Stream), run.FirstSequence, run.LastSequence)
 	for index := 0; index < len(names) && err == nil; index++ {
 		var file *DataFile
-		file, err = repository.OpenDataFile(names[index], true)
+		file, err = repository.openWithPrefix(names[index], verificationReadBytes)
 		for _, piece := range file.Pieces {
-			blocks, readError := file.ReadPiece(piece)
-			err = cmp.Or(err, readError, VisitRecords(blocks, func(*rowblock.Record) {}))
+			if err == nil {
+				err = file.streamPiece(piece, verificationReadBytes, func(*rowblock.Record) {})
+			}
 		}
 	}
 	return err

@@ -48,6 +48,20 @@ func visitBlocks(data []byte, visit func(block []byte) error) (err error) {
 	return err
 }
 
+// measureCompleteBlocks returns the size of data without a last block that more data can complete.
+func measureCompleteBlocks(data []byte) (byteCount int) {
+	for len(data)-byteCount >= 4 {
+		size := int(binary.LittleEndian.Uint32(data[byteCount:]))
+		if size > minlz.MaxEncodedLen(minlz.MaxBlockSize) { // It is corrupt, which decoding reports.
+			return len(data)
+		} else if byteCount+4+size > len(data) {
+			break
+		}
+		byteCount += 4 + size
+	}
+	return byteCount
+}
+
 // cutBlock decompresses the first block of data, which is not empty. The block may use the memory of buffer.
 func cutBlock(data, buffer []byte) (block, remaining []byte, err error) {
 	if len(data) < 4 || int(binary.LittleEndian.Uint32(data)) > len(data)-4 {

@@ -3,6 +3,7 @@ package repository
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -18,7 +19,7 @@ type RowQuery struct {
 	HoldTimestamp hlc.Timestamp
 	// Purges are those that commit after the part's timestamp or in one of its rollbacks, and are not undone.
 	Purges []tombstone.Tombstone
-	// MaxChangeBytes limits the memory of the changes.
+	// MaxChangeBytes limits the memory of the changes. Their downloads take up to half as much again.
 	MaxChangeBytes int
 }
 
@@ -35,6 +36,11 @@ type RowReader struct {
 	// changes has the unread versions of the change files, by key and newest first.
 	changes     []rowblock.Record
 	changeBytes int
+	// Unless deferredThrough is zero, changes lacks the versions of deferredKey, the last key of Span, through that timestamp.
+	// They are in heldPieces, and precede the base's versions of that key, which wait in deferredBase.
+	deferredKey, deferredBase []byte
+	deferredThrough           hlc.Timestamp
+	heldPieces                []changePiece
 	// The rest of the base is in blocks, then in the pieces of file, and then in the files of names.
 	blocks, buffer []byte
 	pieces         []*backuppb.Piece
@@ -55,7 +61,8 @@ func (repository *Repository) OpenRows(query RowQuery) (reader *RowReader, err e
 			err = reader.readChanges(run)
 		}
 	}
-	reader.sortChanges()
+	reader.compactChanges()
+	slices.SortStableFunc(reader.heldPieces, func(left, right changePiece) int { return cmp.Compare(right.EndTimestamp, left.EndTimestamp) })
 	reader.firstRead = reader.tombstones.NewCursor(reader.firstReadTimestamp)
 	return reader, err
 }
@@ -70,7 +77,14 @@ func (reader *RowReader) addRangeDelete(record *rowblock.Record) {
 func (reader *RowReader) ReadRecords(minBytes int) (records []byte, err error) {
 	reader.output = make([]byte, 0, minBytes+min(minBytes, blockBytes))
 	for len(reader.output) < minBytes && err == nil {
+		isBaseWaiting := len(reader.deferredBase) > 0 || len(reader.blocks)+len(reader.pieces)+len(reader.names) == 0
 		switch {
+		case isBaseWaiting && len(reader.changes) > 0:
+			reader.outputNextChange()
+		case isBaseWaiting && reader.deferredThrough != 0:
+			err = reader.readDeferredVersions()
+		case len(reader.deferredBase) > 0:
+			reader.deferredBase, err = nil, rowblock.VisitRecords(reader.deferredBase, reader.outputVersion)
 		case len(reader.blocks) > 0:
 			reader.buffer, reader.blocks, err = cutBlock(reader.blocks, reader.buffer)
 			err = cmp.Or(err, rowblock.VisitRecords(reader.buffer, reader.mergeBaseRecord))
@@ -80,8 +94,6 @@ func (reader *RowReader) ReadRecords(minBytes int) (records []byte, err error) {
 			isWholeRun := reader.Span.ContainsSpan(reader.Part.Base.Span.GetKeySpan())
 			reader.file, err = reader.repository.OpenDataFile(reader.names[0], isWholeRun && minBytes > 1)
 			reader.pieces, reader.names = reader.file.Pieces, reader.names[1:]
-		case len(reader.changes) > 0:
-			reader.outputNextChange()
 		default:
 			return reader.output, nil
 		}
@@ -107,6 +119,9 @@ func (reader *RowReader) openNextPiece() (err error) {
 func (reader *RowReader) mergeBaseRecord(record *rowblock.Record) {
 	if record.Kind == rowblock.RangeDelete || !reader.Span.ContainsKey(record.Key) {
 		return
+	} else if reader.deferredThrough != 0 && bytes.Equal(record.Key, reader.deferredKey) {
+		reader.deferredBase = rowblock.AppendRecord(reader.deferredBase, record)
+		return
 	}
 	for len(reader.changes) > 0 && bytes.Compare(reader.changes[0].Key, record.Key) <= 0 {
 		reader.outputNextChange()
@@ -119,8 +134,13 @@ func (reader *RowReader) outputNextChange() {
 	reader.changes[0], reader.changes = rowblock.Record{}, reader.changes[1:]
 }
 
+// isSuperseded reports whether the preceding version, by key and newest first, repeats version or hides it from every read.
+func (reader *RowReader) isSuperseded(version *rowblock.Record, previousKey []byte, previousCommit hlc.Timestamp) bool {
+	return bytes.Equal(version.Key, previousKey) && (previousCommit == version.Commit || previousCommit <= reader.firstReadTimestamp)
+}
+
 func (reader *RowReader) outputVersion(version *rowblock.Record) {
-	if bytes.Equal(version.Key, reader.lastKey) && (reader.lastCommit == version.Commit || reader.lastCommit <= reader.firstReadTimestamp) {
+	if reader.isSuperseded(version, reader.lastKey, reader.lastCommit) {
 		return
 	}
 	reader.lastKey, reader.lastCommit = append(reader.lastKey[:0], version.Key...), version.Commit
