@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -35,40 +36,57 @@ func (file *changeFile) VisitTombstone(part tombstone.Tombstone) {
 	file.AddRecord(rowblock.MakeRangeDelete(part))
 }
 
-// addPiece adds the changes of window, or those of its first keys once the file has maxBytes. It returns the end of those keys.
-func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (end []byte, _ error) {
-	for unread := window; ; unread.Span.Start = end {
+// addPiece adds the changes of window, or a part with the same start and After once the file has maxBytes. It returns that part.
+func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (lsm.ChangeWindow, error) {
+	isFull := func() bool { return file.GetByteCount() >= maxBytes }
+	for unread := window; ; {
 		read, err := reader.ReadChanges(unread, pageBytes, true, file)
 		if err == nil {
-			err = finishKeys(reader, read, window.Through, pageBytes, file)
+			read.Through, err = finishKeys(reader, read, window.Through, pageBytes, file, isFull)
 		}
 		if err != nil {
 			file.DiscardPiece()
-			return nil, err
+			return window, err
 		}
-		end = read.Span.End
-		if bytes.Equal(end, window.Span.End) || file.GetByteCount() >= maxBytes {
-			window.Span.End = end
+		if read.Through < window.Through { // A piece has one end timestamp for all its keys, so a part that fits is read again.
+			if !bytes.Equal(unread.Span.Start, window.Span.Start) {
+				read = window
+				read.Span.End = unread.Span.Start
+			}
+			file.DiscardPiece()
+			return file.addPiece(reader, read, pageBytes, math.MaxInt)
+		}
+		unread.Span.Start = read.Span.End
+		if bytes.Equal(read.Span.End, window.Span.End) || isFull() {
+			window.Span.End = read.Span.End
 			file.FinishPiece(window.Span, window.After, window.Through)
-			return end, nil
+			return window, nil
 		}
 	}
 }
 
-// finishKeys visits the changes that follow the page read, through the given timestamp.
-func finishKeys(reader *shard.ChangeReader, read lsm.ChangeWindow, through hlc.Timestamp, pageBytes int, visitor lsm.ChangeVisitor) error {
-	for unread := (lsm.ChangeWindow{Span: read.Span, After: read.Through, Through: through}); unread.After < through; {
-		page, err := reader.ReadChanges(unread, pageBytes, true, visitor)
-		if err == nil && page.Span.Equal(unread.Span) {
-			unread.After = page.Through
-		} else if err == nil {
-			unread.Span.Start, err = page.Span.End, finishKeys(reader, page, through, pageBytes, visitor)
+// finishKeys visits the changes that follow the page read, through the given timestamp or until isFull returns true.
+// It returns the timestamp through which all keys of the page are complete.
+func finishKeys(reader *shard.ChangeReader, read lsm.ChangeWindow, through hlc.Timestamp, pageBytes int, visitor lsm.ChangeVisitor,
+	isFull func() bool,
+) (hlc.Timestamp, error) {
+	unread := lsm.ChangeWindow{Span: read.Span, After: read.Through, Through: through}
+	for complete := read.Through; unread.After < through; {
+		if isFull() {
+			return complete, nil
 		}
+		page, err := reader.ReadChanges(unread, pageBytes, true, visitor)
 		if err != nil {
-			return err
+			return 0, err
+		} else if page.Span.Equal(unread.Span) {
+			unread.After, complete = page.Through, page.Through
+		} else if reached, err := finishKeys(reader, page, through, pageBytes, visitor, isFull); err != nil || reached < through {
+			return complete, err
+		} else {
+			unread.Span.Start = page.Span.End
 		}
 	}
-	return nil
+	return through, nil
 }
 
 // writeWindows writes windows, none of which begins below timestamp, to the files after last.
@@ -100,16 +118,21 @@ type changeUpload struct {
 	task            *task
 	file            changeFile
 	written, unread []shardWindow
+	// isContinued is set if unread has later timestamps of the last written window, which then ends its file.
+	isContinued bool
 	// reader is nil, or reads readMachine. The consecutive windows of one replica in one file share it.
 	reader      *shard.ChangeReader
 	readMachine *shard.Machine
 }
 
 func (upload *changeUpload) writeFile(opened *repository.Repository, last *repository.FileName, timestamp hlc.Timestamp) error {
+	if upload.isContinued { // An empty piece at its end would interrupt the run of its span.
+		upload.written, upload.isContinued = upload.written[:len(upload.written)-1], false
+	}
 	writer, file, firstIndex := upload.writer, &upload.file, len(upload.written)
 	file.Reset()
 	defer upload.closeReader() // The service may close during a read.
-	for len(upload.unread) > 0 && file.GetByteCount() < filePageCount*writer.Tuning.PageBytes/2 {
+	for len(upload.unread) > 0 && !upload.isContinued && file.GetByteCount() < filePageCount*writer.Tuning.PageBytes/2 {
 		window := upload.unread[0]
 		upload.unread = upload.unread[1:]
 		// A watermark below those of the node's files would count as a restored disk.
@@ -153,16 +176,16 @@ func (upload *changeUpload) closeReader() {
 	upload.reader, upload.readMachine = nil, nil
 }
 
-// addWindow returns the keys that do not fit in the file to unread.
+// addWindow returns the keys and timestamps that do not fit in the file to unread.
 func (upload *changeUpload) addWindow(window shardWindow) {
-	machine, pageBytes, remaining := window.replica.GetMachine(), upload.writer.Tuning.PageBytes, window
+	machine, pageBytes, added := window.replica.GetMachine(), upload.writer.Tuning.PageBytes, window
 	if machine != upload.readMachine {
 		upload.closeReader()
 		upload.reader, upload.readMachine = machine.OpenChangeReader(), machine
 	}
 	var err error
 	_ = upload.task.runBlocking(func() error {
-		remaining.Span.Start, err = upload.file.addPiece(upload.reader, window.ChangeWindow, pageBytes, 2*filePageCount*pageBytes)
+		added.ChangeWindow, err = upload.file.addPiece(upload.reader, window.ChangeWindow, pageBytes, 2*filePageCount*pageBytes)
 		return nil
 	})
 	if err != nil {
@@ -171,9 +194,13 @@ func (upload *changeUpload) addWindow(window shardWindow) {
 		}
 		return
 	}
-	window.Span.End = remaining.Span.Start
-	upload.written = append(upload.written, window)
-	if !bytes.Equal(window.Span.End, remaining.Span.End) {
-		upload.unread = slices.Insert(upload.unread, 0, remaining)
+	upload.written, upload.isContinued = append(upload.written, added), added.Through < window.Through
+	if laterKeys := window; !bytes.Equal(added.Span.End, window.Span.End) {
+		laterKeys.Span.Start = added.Span.End
+		upload.unread = slices.Insert(upload.unread, 0, laterKeys)
+	}
+	if laterChanges := added; upload.isContinued {
+		laterChanges.After, laterChanges.Through = added.Through, window.Through
+		upload.unread = slices.Insert(upload.unread, 0, laterChanges)
 	}
 }

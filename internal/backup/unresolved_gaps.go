@@ -71,7 +71,8 @@ func (scan *gapScan) canContinue(blocked []keyspan.Span) bool {
 func (scan *gapScan) readChanges(machine *shard.Machine, window lsm.ChangeWindow, pageBytes int) error {
 	reader := machine.OpenAppliedChangeReader()
 	defer reader.Close()
-	return finishKeys(reader, lsm.ChangeWindow{Span: window.Span, Through: window.After}, window.Through, pageBytes, scan)
+	_, err := finishKeys(reader, lsm.ChangeWindow{Span: window.Span, Through: window.After}, window.Through, pageBytes, scan, func() bool { return false })
+	return err
 }
 
 // listUnresolvedSpans returns the keys that a round at now omits. The state has every change of the other keys through the timestamp.

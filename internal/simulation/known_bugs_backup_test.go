@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,34 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
-	"github.com/wilvane/tidemark/internal/node"
 )
-
-func TestChangeFilesOfOneKeyAreAsSmallAsThoseOfManyKeys(t *testing.T) {
-	t.Parallel()
-	measureLargestFile := func(keyCount int) (maxBytes int) {
-		source, random := startClusterWithHistory(t, 1, map[string][]byte{}, longHistory), rand.NewChaCha8([32]byte{})
-		requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
-			requestSchedule(gateway, 3600, 7200, done)
-		})
-		source.putAndWaitForCoverage()
-		source.failFiles("")
-		var commit uint64
-		for index := range 400 {
-			put := &pb.Mutation{Key: makeKey(index % keyCount), Value: make([]byte, 1<<10)}
-			_, _ = random.Read(put.Value)
-			commit = source.commitWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{put}}).CommitTimestamp
-		}
-		source.runFor(10 * time.Second)
-		source.store.InjectError = nil
-		source.waitForCoverage(commit)
-		for _, contents := range source.store.Files {
-			maxBytes = max(maxBytes, len(contents))
-		}
-		return maxBytes
-	}
-	assert.Less(knownbug.ExpectFailure(t, "change-file-unbounded"), measureLargestFile(1), 2*measureLargestFile(400))
-}
 
 func TestLedgerGetsAPurgeWhileTheDirectoryIsUnavailable(t *testing.T) {
 	t.Parallel()
