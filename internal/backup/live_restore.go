@@ -227,7 +227,7 @@ func (live *liveRestore) checkRows(results *pb.RestoreSpanResponse) error {
 
 // openRows omits the rows that the take-overs before the part's timestamp have purged. The loads apply the later purges.
 func (live *liveRestore) openRows() (reader *repository.RowReader, err error) {
-	query := repository.RowQuery{Part: live.part, MaxChangeBytes: changePageCount * live.Tuning.PageBytes}
+	query := repository.RowQuery{Part: live.part, MaxChangeBytes: live.getMaxChangeBytes()}
 	if len(live.part.Rollbacks) > 0 {
 		err = live.visitPurges(live.part, 0, func(receipt *shardpb.Receipt, isApplied bool) {
 			if isApplied {

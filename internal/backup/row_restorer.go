@@ -19,7 +19,7 @@ import (
 const (
 	// maxCommandCount is the number of commands of one request that are being replicated.
 	maxCommandCount = 3
-	// changePageCount limits the memory of one request's changes, in units of Tuning.PageBytes.
+	// changePageCount limits the memory of one request's changes, in units of Tuning.PageBytes, and thereby its duration.
 	changePageCount = 128
 )
 
@@ -70,11 +70,15 @@ func (task *task) visitPurges(part *backuppb.RestorePart, holdTimestamp uint64, 
 	})
 }
 
+func (service *Service) getMaxChangeBytes() int {
+	return min(changePageCount*service.Tuning.PageBytes, cmp.Or(int(service.Store.GetBudgets().RestoreBytes), math.MaxInt))
+}
+
 // openPart reads the purges from the cluster's receipts, which are the ledger's by now.
 func (task *task) openPart(opened *repository.Repository, request *backuppb.WorkRequest, part *backuppb.RestorePart) (*rowRestorer, error) {
 	restorer := &rowRestorer{task: task, record: request.Record, heldPurges: purgeIndex{}}
 	query := repository.RowQuery{
-		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: changePageCount * task.Tuning.PageBytes,
+		Part: part, HoldTimestamp: hlc.Timestamp(request.HoldTimestamp), MaxChangeBytes: task.getMaxChangeBytes(),
 	}
 	err := task.visitPurges(part, request.HoldTimestamp, func(receipt *shardpb.Receipt, isApplied bool) {
 		if request.HoldTimestamp != 0 {

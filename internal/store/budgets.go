@@ -28,6 +28,8 @@ type Budgets struct {
 	ReadResultBytes int64
 	// FeedBytes bounds the changes that wait for the consumers of the node's feeds.
 	FeedBytes int64
+	// RestoreBytes bounds the changes that one request of a restore sorts in memory, unless it is zero.
+	RestoreBytes int64
 	// CrossShardOperationCount is that of replica.MemoryLimits.
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
@@ -70,6 +72,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		ProposalBytes:          min(memoryBytes/32, 32<<20),
 		ReadResultBytes:        memoryBytes / 64,
 		FeedBytes:              memoryBytes / 32,
+		RestoreBytes:           memoryBytes / 16,
 		LogBytes:               writeBufferBytes * 3 / 2,
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		ReplayEntryCount:       2 << 20,
