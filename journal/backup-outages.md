@@ -16,7 +16,7 @@ one unavailable shard would make its consumer repeat the other shards' events wi
 ## Open, by reading
 
 - A restore divides its work and its shards by bases alone. If the base was taken of a nearly empty cluster, one node restores all later changes.
-- A part keeps 128 MiB of changes in memory, and reads all its change files again for its remaining keys. Beyond that size, the time grows with the square of the changes.
+- A part keeps up to 128 MiB of changes in memory, and reads all its change files again for its remaining keys. Beyond that size, the time grows with the square of the changes.
   This is unmeasured. Parts at the bounds of the change runs, and an external merge sort, would remove both limits.
 - `backup verify` detects a missing change file if a later one of its stream exists, or a segment has counted it. It cannot detect the loss of a stream's last files before
   that count, normally those of the last 20 s, or of a whole outage of the directory: the repository then equals one in which they were never written.

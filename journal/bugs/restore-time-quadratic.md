@@ -6,9 +6,10 @@ State: open
 
 **How it showed:** In the test, ten times the changes make a restore read 100 times the bytes. No large restore was timed.
 
-**Cause:** A part keeps 128 MiB of changes in memory, and [reads all its change files again](../backup-outages.md) for its remaining keys. Parts
+**Cause:** A part keeps a sixteenth of the store's memory in changes, at most 128 MiB, and [reads all its change files again](../backup-outages.md) for its remaining keys. Parts
 follow the base, so after a nearly empty base one node does all the work.
 
-**Fix:** None was tried. It needs an external merge sort, and parts at the bounds of the change runs.
+**Fix:** None was tried. It needs an external merge sort, and parts at the bounds of the change runs. The sorted files would have to
+outlive one request, and on a serving node they would hold purged rows, so erasure would have to account for them.
 
 **Test:** The expected failure `TestBytesThatARestoreReadsAreLinearInTheChanges` in `internal/backup/repository`.
