@@ -35,7 +35,7 @@
 | [A shard's bound keeps the key of an erased row](split-key-outlives-erasure.md) | partly fixed |
 | [A node that cannot reach the directory enforces old roles without a time limit](stale-roles-without-directory.md) | fixed |
 | [A node cannot start on a disk without a free byte](start-needs-free-space.md) | fixed |
-| [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | open |
+| [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | partly fixed |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](three-founders-serve.md) | fixed |
 | [A dead node that never held a replica delays every receipt](unrelated-failure-delays-erasure.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bad-sector-exit.md) | partly fixed |
@@ -387,13 +387,13 @@
 | [A call of `tidemark.aio` can take twice its timeout](aio-timeout-doubles.md) | fixed |
 | [The ballast frees nothing once root has filled an ext4 volume](ballast-lost-to-reserved-blocks.md) | open |
 | [Reads of an unresolved key delay the other keys of its healthy shard](blocked-reads-delay-healthy-keys.md) | fixed |
-| [All versions of one key go into one change file](change-file-unbounded.md) | open |
+| [All versions of one key go into one change file](change-file-unbounded.md) | fixed |
 | [A voter that missed the end of a merge gets a later child as unproven](child-after-missed-merge-unproven.md) | open |
 | [A busy Go client keeps retrying at a deposed leader](client-stuck-on-deposed-leader.md) | fixed |
 | [A copy of a cluster wrote to the original's repository](cloned-cluster-writes-repository.md) | fixed |
 | [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
 | [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
-| [One page of a count blocks a span with a rate limit](count-blocks-limited-tenant.md) | open |
+| [One page of a count blocks a span with a rate limit](count-blocks-limited-tenant.md) | fixed |
 | [A voter that reaches no other voter of a shard uses no relay](cut-off-voter-never-relays.md) | fixed |
 | [An abandoned attempt of an import fills keys that were purged after it](delayed-import-fills-purged-key.md) | fixed |
 | [An abandoned attempt of a load stores rows that the call reported as sealed](delayed-load-after-seal.md) | fixed |
@@ -409,7 +409,7 @@
 | [Steady consumers of a backlog are evicted, and repeat the same rows](feed-eviction-livelock.md) | open |
 | [An open feed stays silent after a restore at the same addresses](feed-hangs-after-restore.md) | fixed |
 | [A client's write commits below a timestamp that it has received from its feed](feed-timestamp-not-ordered.md) | fixed |
-| [Idle feeds take the memory of all calls](feeds-block-imports.md) | open |
+| [Idle feeds take the memory of all calls](feeds-block-imports.md) | fixed |
 | [`recover finish` refused a restore that had just completed](finish-refuses-completed-restore.md) | fixed |
 | [The loss of a stream's first change file goes unnoticed](first-change-file-missing.md) | fixed |
 | [The first scan after a restart or split precedes the visibility index](first-scan-outruns-index.md) | open |
@@ -445,8 +445,8 @@
 | [Loads commit after a revocation of `read`, `range-delete` or `admin`](load-outlives-revocation.md) | fixed |
 | [After a merge, a load may not wait for the receipt of a purge of the source's keys](load-skips-receipts-after-merge.md) | fixed |
 | [A loss of the logs after a merge also loses the source's old rows](lost-log-after-merge.md) | fixed |
-| [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | open |
-| [A policy change that covers a lost shard keeps a recovery unfinished for good](lost-shard-strands-policy-change.md) | open |
+| [One shard without a majority prevents the recovery of all others](lost-shard-blocks-recovery.md) | fixed |
+| [A policy change that covers a lost shard keeps a recovery unfinished for good](lost-shard-strands-policy-change.md) | fixed |
 | [A merge freezes a source that is written faster than it is copied](merge-freezes-busy-source.md) | fixed |
 | [A merge loses a loaded row if the source's leader changes during the copy](merge-loses-restored-row.md) | fixed |
 | [A merge moves the rows of a shard into one with fewer voters](merge-lowers-voter-count.md) | fixed |
@@ -462,20 +462,20 @@
 | [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | open |
 | [One tenant's retention policies make a shard refuse every other user's seals and policies](policies-block-other-tenants.md) | fixed |
 | [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | fixed |
-| [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | open |
+| [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | fixed |
 | [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
 | [A burst of purges times out its cutoffs in TypeScript and asyncio](purge-burst-cutoff-timeouts.md) | fixed |
 | [A Python feed never leaves a node that refuses it while another thread calls that node](python-busy-client-pins-feed.md) | fixed |
 | [A tenant at its rate limit fires the alert for overload](rate-limit-overload-alert.md) | fixed |
 | [A tenant stops the cluster's backup by taking the name of its hold](reader-takes-backup-hold-name.md) | fixed |
 | [A receipt expired while a stopped node held its rows again](receipt-expires-during-restored-disk.md) | fixed |
-| [`recover` excludes a running node that has a new address](recover-excludes-moved-node.md) | open |
+| [`recover` excludes a running node that has a new address](recover-excludes-moved-node.md) | fixed |
 | [A recovery cannot use the ballast](recover-fails-on-full-disk.md) | fixed |
 | [A recovery counts a purge as kept although it has lost the decision](recovery-keeps-undecided-purge.md) | fixed |
-| [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | open |
+| [The plans of all recoveries outgrow the answer to a join](recovery-plans-block-joins.md) | partly fixed |
 | [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | fixed |
 | [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |
-| [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | open |
+| [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | fixed |
 | [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
 | [A refused undo left its purge `undone`](refused-undo-marks-purge.md) | fixed |
 | [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
@@ -486,9 +486,9 @@
 | [After a restore, the rerun of a purge that the ledger lacked removed newer rows](restore-drops-claim.md) | fixed |
 | [A restore freed the name of a purge that a released hold had delayed](restore-drops-kept-name.md) | fixed |
 | [A restore had rows newer than its seals and policies, and removed exempt rows](restore-drops-later-seal-and-exemption.md) | fixed |
-| [A restore downloads 64 change files at once, whatever their size](restore-exceeds-memory.md) | open |
+| [A restore downloads 64 change files at once, whatever their size](restore-exceeds-memory.md) | fixed |
 | [`backup restore` exited with "not applied" after it had restored the cluster](restore-exits-denied-after-success.md) | fixed |
-| [A restore keeps every version of one key in memory](restore-hot-key-memory.md) | open |
+| [A restore keeps every version of one key in memory](restore-hot-key-memory.md) | fixed |
 | [A restore made a purged key a shard's bound](restore-splits-at-purged-key.md) | fixed |
 | [A restore's time grows with the square of the changes](restore-time-quadratic.md) | open |
 | [A restore made a cluster without backups unless asked otherwise](restore-without-take-over-confirms-purges.md) | fixed |
@@ -577,7 +577,7 @@
 | [A feed stays silent on a node that reaches none of its shard's voters](feed-stalls-on-cut-off-node.md) | fixed |
 | [A node that is far behind the erasure schedule keeps a purged bound in its manifest](lagging-node-keeps-bound.md) | fixed |
 | [After a change of the directory's leader, `verify` fails for files that have expired](leader-change-fails-verify.md) | fixed |
-| [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | open |
+| [One tenant's retention policies stop those of its neighbors](policies-share-tombstone-reserve.md) | fixed |
 | [A large batch with a range delete never gets its default cutoff](python-large-batch-cutoff-timeout.md) | fixed |
 | [An S3 server that needs over 10 s for a segment stops all backups](slow-store-stops-ledger.md) | fixed |
 | [A large batch of timestamp keys stops its shard while batches of adds run beside it](stamped-batch-stalls-shard.md) | fixed |
@@ -625,3 +625,7 @@
 | [After 16 s of unanswered uploads, the backups stay paused for another minute](stalled-retry-pauses-change-files.md) | fixed |
 | [After `recover`, a full repository never expires a file, so it stays full and keeps purged rows](successor-never-expires-full-repository.md) | fixed |
 | [A repository without its newest change file passes `backup verify`](verify-misses-newest-change-file.md) | partly fixed |
+| [The last replica of a lost shard keeps purges of other shards from becoming erased](lost-shard-replica-blocks-erasure.md) | open |
+| [Restored retention policies share one tombstone reserve](restored-policies-share-reserve.md) | open |
+| [One user's client IDs stop the new clients of all users](results-block-other-users.md) | fixed |
+| [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
