@@ -412,7 +412,7 @@
 | [Idle feeds take the memory of all calls](feeds-block-imports.md) | fixed |
 | [`recover finish` refused a restore that had just completed](finish-refuses-completed-restore.md) | fixed |
 | [The loss of a stream's first change file goes unnoticed](first-change-file-missing.md) | fixed |
-| [The first scan after a restart or split precedes the visibility index](first-scan-outruns-index.md) | open |
+| [The first scan after a restart or split precedes the visibility index](first-scan-outruns-index.md) | fixed |
 | [A full repository never expires a file again](full-repository-never-expires.md) | fixed |
 | [A legal hold with a future timestamp ruins every backup](future-hold-ruins-backups.md) | fixed |
 | [One 404 for an intact change file becomes a permanent gap](gateway-404-permanent-gap.md) | fixed |
@@ -420,7 +420,7 @@
 | [The erasure metric omitted a `given_up` purge from the ledger](given-up-purge-not-counted.md) | fixed |
 | [The rerun of a batch whose puts a restore had lost answered `Already run`](half-applied-batch.md) | fixed |
 | [Another user's hold turns a feed's history error into a denial](held-feed-permission-denied.md) | fixed |
-| [The first scan reads every loaded row that a purge hides](hidden-loaded-rows-slow-first-scan.md) | open |
+| [The first scan reads every loaded row that a purge hides](hidden-loaded-rows-slow-first-scan.md) | fixed |
 | [HTTP connections are charged to no memory budget](http-connections-uncharged.md) | open |
 | [Detaching does not free a cluster from a hung mount](hung-mount-survives-detach.md) | fixed |
 | [The container image has no root certificates](image-lacks-root-certificates.md) | fixed |
@@ -459,7 +459,7 @@
 | [The waits of release 0.7.0 confirmed a purge that the ledger lacked](old-wait-skips-ledger.md) | fixed |
 | [A panic loses the queued log records](panic-loses-log-records.md) | open |
 | [An undo for one tenant made later restores return another tenant's purged rows](partial-undo-restores-other-tenant.md) | fixed |
-| [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | open |
+| [A table whose rows are all point-deleted is not reclaimed in a large shard](point-deleted-table-kept.md) | fixed |
 | [One tenant's retention policies make a shard refuse every other user's seals and policies](policies-block-other-tenants.md) | fixed |
 | [A change of retention that loses a race reports an unknown outcome](policy-conflict-reported-unknown.md) | fixed |
 | [A policy's size limit counts the rows that an inner policy keeps](policy-limit-counts-exempt-rows.md) | fixed |
@@ -476,7 +476,7 @@
 | [A recovery that loses the end of a restore leaves it unfinished for good](recovery-strands-restore.md) | fixed |
 | [A recovery marked purges undone that nobody had undone](recovery-undoes-erased-purges.md) | fixed |
 | [A recovered shard waits for a decommissioned node](recovery-waits-for-decommissioned-voter.md) | fixed |
-| [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | open |
+| [A purged span with new rows is not indexed after a restart or split](refilled-span-not-indexed.md) | fixed |
 | [A refused undo left its purge `undone`](refused-undo-marks-purge.md) | fixed |
 | [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
 | [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | partly fixed |
@@ -525,11 +525,11 @@
 | [One tenant's marks made another tenant's undo time out](undo-reads-all-tenants-marks.md) | fixed |
 | [A user without `write` marked a purge undone](undo-without-write.md) | fixed |
 | [A running policy removed the rows of its undone purge again](undone-policy-purge-removed-again.md) | fixed |
-| [After an undo, each lookup of a restored row walks the later tombstones](undone-purge-slows-scans.md) | open |
+| [After an undo, each lookup of a restored row walks the later tombstones](undone-purge-slows-scans.md) | fixed |
 | [A base that a node writes under an absent mount is published](unmounted-base-published.md) | fixed |
 | [`backup verify` continues in the catalog of an earlier command](verify-continues-in-old-catalog.md) | fixed |
 | [A bucket with versioning keeps rows that receipts report as gone](versioned-bucket-keeps-rows.md) | fixed |
-| [Two shards evict each other's visibility index](visibility-index-thrashing.md) | open |
+| [Two shards evict each other's visibility index](visibility-index-thrashing.md) | fixed |
 | [A feed that starts "now" starts at its first iteration](watch-starts-at-first-iteration.md) | fixed |
 | [A base of a healthy shard waits for its unresolved writes](base-waits-for-unresolved-write.md) | partly fixed |
 | [When clocks that were behind are corrected, retention removes young rows](clock-return-removes-young-rows.md) | fixed |
@@ -629,3 +629,4 @@
 | [Restored retention policies share one tombstone reserve](restored-policies-share-reserve.md) | open |
 | [One user's client IDs stop the new clients of all users](results-block-other-users.md) | fixed |
 | [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
+| [After a promotion, merge or snapshot, a first scan can precede the index of a very large span](large-span-outruns-index.md) | open |
