@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// measureLagOfSharedFault refuses the change files, but not the probes, of the first affectedNodeCount nodes that lead firstShard.
+// It returns the highest lag of that shard's backup.
+func measureLagOfSharedFault(t *testing.T, affectedNodeCount int) (highestLag time.Duration) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	stores := source.restartWithSeparateStores()
+	isAffected := map[*machine]bool{}
+	for _, running := range source.machines {
+		running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: time.Millisecond})
+	}
+	source.runFor(time.Second)
+	for _, running := range source.machines {
+		stores[running].refusesWrite = func(name string) bool {
+			if len(isAffected) < affectedNodeCount && running == source.findLeadingMachine(firstShard) {
+				isAffected[running] = true
+			}
+			return isAffected[running] && strings.Contains(name, "-changes/")
+		}
+	}
+	span := keyspan.Span{End: []byte{0}}
+	for range 200 {
+		source.runFor(20 * time.Millisecond)
+		highestLag = max(highestLag, source.getBackupLag(span))
+	}
+	require.Less(t, source.getBackupLag(span), maxBackupLag/3, "a working node must lead by now")
+	require.Len(t, isAffected, affectedNodeCount)
+	require.NoError(t, source.failure)
+	return highestLag
+}
+
+func TestUploadFaultOfOneNodeThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
+	assert.Less(t, measureLagOfSharedFault(t, 1), maxBackupLag)
+}
+
+func TestUploadFaultOfThreeNodesThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
+	highestLag := measureLagOfSharedFault(t, 3)
+	assert.Less(knownbug.ExpectFailure(t, "shared-upload-fault-exceeds-loss-bound"), highestLag, maxBackupLag)
+}
