@@ -278,7 +278,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 
 // Every release must read these directories. A new format gets a new one.
 func TestGoldenDirectoriesOpen(t *testing.T) {
-	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5"} {
+	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5", "format-5-origins"} {
 		t.Run(name, func(t *testing.T) { checkGoldenDirectory(t, filepath.Join("testdata", name)) })
 	}
 }
@@ -292,6 +292,7 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 		trees, err := engine.CreateTrees([]TreeSpec{{ShardID: 1, ReplicaID: 1}})
 		require.NoError(t, err)
 		shard.engine, shard.Tree = engine, trees[0]
+		shard.EnableIndexedOrigins()
 		shard.putKeys(10, slices.Concat([]string{"a", "b", "c", "x"}, keys)...)
 		shard.publishCheckpoint(0)
 		shard.Put([]byte("a"), []byte("a@tie"), 10, tombstone.RequestID{ClientID: 1, Sequence: 2, Timestamp: 3})
