@@ -37,6 +37,24 @@ func TestTakeOverOfAnEarlierReleaseIsRestored(t *testing.T) {
 	}
 }
 
+// The first writer's base has "kept", "overwritten", "deleted" and "purged/base". It then puts "overwritten" and "purged/change", purges
+// "purged/" under the name "first", and puts "before-recovery". After a power loss, three of its five nodes run "recover". The successor
+// cannot write to bases/, so only its change files have its writes: it puts "added" and "overwritten", deletes "deleted", puts
+// "removed/row", and purges "removed/" under the name "second".
+func TestSuccessorOfAnEarlierReleaseIsRestored(t *testing.T) {
+	t.Parallel()
+	const predecessorCommitTimestamp, successorCommitTimestamp = "1799560558613250966", "1799560591003914314" // Of "before-recovery" and "added".
+	rows, purges := restoreGoldenRepository(t, "0.11.0")
+	require.Equal(t, []string{"added=second", "before-recovery=first", "kept=base", "overwritten=second"}, rows)
+	require.Regexp(t, "(?s)second.*first", purges)
+
+	rows, _ = restoreGoldenRepository(t, "0.11.0", "--at", successorCommitTimestamp)
+	require.Equal(t, []string{"added=second", "before-recovery=first", "deleted=base", "kept=base", "overwritten=first"}, rows)
+
+	rows, _ = restoreGoldenRepository(t, "0.11.0", "--at", predecessorCommitTimestamp)
+	require.Equal(t, []string{"before-recovery=first", "deleted=base", "kept=base", "overwritten=first"}, rows)
+}
+
 // restoreGoldenRepository verifies the repository of release, and restores it with flags. purges is the output of "purge list".
 func restoreGoldenRepository(t *testing.T, release string, flags ...string) (rows []string, purges string) {
 	t.Helper()

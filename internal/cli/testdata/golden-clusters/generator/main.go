@@ -112,6 +112,9 @@ func main() {
 	}
 	if exec.Command(binary, "retention", "--help").Run() == nil { // These begin with cluster version 3.
 		generator.writePoliciesAndComputedRows()
+		if generator.runCommand("", "upgrade", "status")["cluster_version"].(float64) >= 5 {
+			generator.writeCheckpointOfVersion5()
+		}
 	}
 	generator.writeSettings(pb.NewPurgesClient(connection))
 	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", "row/")
@@ -277,6 +280,26 @@ func (generator *generator) writePoliciesAndComputedRows() {
 {"op": "require", "key": "row/55/absent-2", "if_absent": true}`, counterKey)
 		generator.recordCommit(generator.runCommand(batch, "batch", "-"))
 	}
+}
+
+// writeCheckpointOfVersion5 makes the last shard checkpoint a named run, a policy, and a table whose index has origins.
+// Row N has the origin January 1 of the year 2001 + N/100, so the purge hides whole blocks.
+func (generator *generator) writeCheckpointOfVersion5() {
+	const prefix, splitKey = "stored/", "stored0"
+	generator.runCommand("", "import-job", "create", "--prefix", prefix, "--name", "job-stored")
+	var lines strings.Builder
+	for index := range 400 {
+		fmt.Fprintf(&lines, `{"key": "%s%03d", "value": "%0500[2]d", "timestamp": "%d-01-01T00:00:00Z"}`+"\n", prefix, index, 2001+index/100)
+	}
+	generator.runCommand(lines.String(), "import", "-", "--job", "job-stored")
+	generator.recordCommand(writeFields, "", "delete-range", "--prefix", prefix, "--cutoff", "2002-06-01T00:00:00Z", "--name", "stored-purge", "--yes")
+	generator.runCommand("", "retention", "set", "--prefix", prefix, "--keep", "forever", "--yes")
+	time.Sleep(3 * time.Second) // The shard releases the receipt.
+	generator.runCommand("", "shard", "split", splitKey)
+	time.Sleep(2 * time.Second)
+	generator.expected.ShardStarts = append(generator.expected.ShardStarts, splitKey)
+	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", prefix)
+	generator.recordCommand([]string{"policies"}, "", "retention", "list", "--prefix", prefix)
 }
 
 func (generator *generator) writeSettings(purges pb.PurgesClient) {
