@@ -22,7 +22,7 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-// gateChecks has a check for each gate that shows outside a node. It runs under load, after each step of the upgrade, and fails
+// gateChecks has a check for each gate that docs/compatibility.md does not exempt. It runs under load, after each step of the upgrade, and fails
 // unless the gated behavior is present exactly if isEnabled.
 var gateChecks = []struct {
 	gate  version.Gate
@@ -34,6 +34,9 @@ var gateChecks = []struct {
 	{version.ShardMerges, (*rollingUpgrade).checkMerge},
 	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
 	{version.ExtendedWrites, (*rollingUpgrade).checkAdd},
+	{version.BackupTakeOvers, (*rollingUpgrade).checkAppendToken}, // It reads the repository of checkBackup.
+	{version.UndoChecks, (*rollingUpgrade).checkUndoDryRun},
+	{version.InnerPolicyFences, (*rollingUpgrade).checkLimitWithInnerPolicy},
 }
 
 func (upgrade *rollingUpgrade) checkFeed(isEnabled bool) error {
@@ -48,7 +51,7 @@ func (upgrade *rollingUpgrade) checkFeed(isEnabled bool) error {
 }
 
 func (upgrade *rollingUpgrade) checkBackup(isEnabled bool) error {
-	err := upgrade.runTidemark("backup", "create", "file://"+upgrade.Cluster.Nodes[0].DataDirectory+"-backups")
+	err := upgrade.runTidemark("backup", "create", upgrade.getRepositoryURL())
 	if isEnabled {
 		return err
 	} else if !strings.Contains(fmt.Sprint(err), "upgrade finalize") && !strings.Contains(fmt.Sprint(err), "unknown service") {
@@ -106,6 +109,7 @@ type rollingUpgrade struct {
 	*chaos.Harness
 	previousBinary string
 	isUpgraded     map[*local.Node]bool
+	stepCount      int
 }
 
 func TestRollingUpgradeFailsNoCall(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
@@ -113,7 +117,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) { runForEachRelease(t, checkRol
 func checkRollingUpgrade(t *testing.T, sourceArchive string) {
 	previousBinary := buildPreviousCommand(t, sourceArchive, "./cmd/tidemark")
 	scenario := chaos.Scenario{Name: "rolling-upgrade", Run: func(harness *chaos.Harness) {
-		(&rollingUpgrade{harness, previousBinary, map[*local.Node]bool{}}).runSteps()
+		(&rollingUpgrade{Harness: harness, previousBinary: previousBinary, isUpgraded: map[*local.Node]bool{}}).runSteps()
 	}}
 	result, err := chaos.RunScenario(t.Context(), scenario, chaos.Options{Seed: 1, IsShort: true, Directory: t.TempDir(), Progress: t.Output()})
 	require.NoError(t, err)
@@ -183,6 +187,7 @@ func (upgrade *rollingUpgrade) listNodes() (response *pb.ListNodesResponse) {
 
 func (upgrade *rollingUpgrade) checkStep(name string, expectedVersion uint32) {
 	upgrade.PrintProgress("checking the step %q", name)
+	upgrade.stepCount++
 	upgrade.SustainLoad(time.Second)
 	if actual := upgrade.listNodes().ClusterVersion; actual != expectedVersion {
 		upgrade.Abort("step %q has cluster version %d, expected %d", name, actual, expectedVersion)
