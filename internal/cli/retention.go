@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -204,7 +205,16 @@ func (app *app) previewRetention(ctx context.Context, cluster *client.Client, sp
 	table := newTableWriter(app.stderr)
 	preview.print(table)
 	_ = table.Flush()
-	return app.confirmAction("Remove these rows now, and the others as they age?")
+	err = app.confirmAction("Remove these rows now, and the others as they age?")
+	if err != nil {
+		return err
+	}
+	current, err := listGovernedSpans(ctx, cluster, span)
+	if err == nil && !slices.EqualFunc(current, governed, keyspan.Span.Equal) {
+		err = newExitError(exitPreconditionFailed, "the policies inside %s have changed since the preview, so nothing was changed; repeat the command",
+			app.formatSpan(span))
+	}
+	return err
 }
 
 // listGovernedSpans returns the keys of span that no policy inside it has.

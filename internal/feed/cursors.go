@@ -20,7 +20,7 @@ const (
 	minResolvedAge, maxResolvedAge = 500 * time.Millisecond, 750 * time.Millisecond
 	// A poll that may read tables and return a large page gets more time.
 	pollTimeout, catchUpTimeout = maxPollWait + 500*time.Millisecond, 10 * time.Second
-	// maxSilence is how long no voter of a shard may answer. The feed then ends, because its heartbeats keep its consumer from other nodes.
+	// maxSilence is how long no voter of a shard may answer before the feed considers another node, from which its heartbeats keep its consumer.
 	maxSilence = 5 * time.Second
 )
 
@@ -132,6 +132,7 @@ func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 
 func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.PollResponse) {
 	options, byteCount := &feed.service.options, len(response.EncodedChanges)
+	feed.answerTime = options.Loop.GetMonotonicTime()
 	if len(feed.silenceTimes) > 0 {
 		for _, cursor := range request.Cursors {
 			delete(feed.silenceTimes, feed.service.findShardStart(cursor.Start))
@@ -172,11 +173,31 @@ func (feed *Feed) handleSilence(cursors []*feedpb.Cursor) {
 		if silenceTime, isSilent := feed.silenceTimes[start]; !isSilent {
 			feed.silenceTimes[start] = now
 		} else if now-silenceTime >= maxSilence {
-			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no voter of a shard has answered this node for %v", maxSilence))
-			return
+			feed.silenceTimes[start] = now
+			feed.endIfCutOff(start, cursor)
 		}
 	}
 	feed.findRoutes(cursors)
+}
+
+// endIfCutOff ends the feed if a relay reaches the silent shard, or if no shard answers. Beside a shard that is down, the others continue.
+func (feed *Feed) endIfCutOff(shardStart string, cursor *feedpb.Cursor) {
+	options := &feed.service.options
+	failure := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no voter of a shard has answered this node for %v", maxSilence)
+	if options.Loop.GetMonotonicTime()-feed.answerTime >= maxSilence {
+		feed.endWithFailure(failure)
+		return
+	}
+	scan := &pb.ScanRequest{Span: &pb.Span{Start: cursor.Start, End: cursor.End}, Limit: 1, KeysOnly: true}
+	options.Coordinator.Serve(&pb.Request{Scan: scan}, func(response *pb.Response) {
+		if response.Error == nil {
+			options.Loop.Schedule(2*pollTimeout, func() { // A shard that has just returned answers a poll by then.
+				if _, isSilent := feed.silenceTimes[shardStart]; isSilent {
+					feed.endWithFailure(failure)
+				}
+			})
+		}
+	})
 }
 
 // findRoutes returns each of cursors to idleCursors after a search for the leader of its shard.

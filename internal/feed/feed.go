@@ -55,6 +55,8 @@ type Feed struct {
 	heldSets    []*cursorSet
 	// silenceTimes has, by the start key of a shard, the time since which no voter has answered a poll.
 	silenceTimes map[string]time.Duration
+	// answerTime is that of the last answered poll.
+	answerTime time.Duration
 	// pageBytes is the size that a poll asks for. It follows the responses, so that an idle feed reserves no memory.
 	pageBytes int
 	// queue has the encoded changes that the consumer has not been given.

@@ -10,10 +10,12 @@ while puts through that node succeeded and `status` said `AVAILABLE`. A decommis
 **Cause:** `sendPoll` in `internal/feed` calls the voters without a relay. `checkConnectivity` ends feeds only if most watched peers are down, and the
 node does not watch those voters. Its heartbeats keep the client from trying another node.
 
-**Fix:** A feed ends with `UNAVAILABLE` once no voter of one of its shards has answered for 5 s, and its client resumes it on another node. Relayed polls would
-not have helped a node without any link.
+**Fix:** Once no voter of one of its shards has answered for 5 s, a feed ends with `UNAVAILABLE` if a relay reaches that shard, or if no other shard has
+answered either. Its client resumes it on another node. Relayed polls would not have helped a node without any link.
 
-**Test:** `TestFeedContinuesOrEndsOnANodeThatReachesNoVoter` in `internal/simulation`. It has no decommissioned node.
+The first fix ended it in any case. A model tester showed that a wide feed then lost the events of its healthy shards while all voters of another were down.
 
-**Cost:** While every voter of one shard is down, a wider feed is resumed every few seconds, and repeats the other shards' events since its last resolved
-timestamp.
+**Test:** `TestFeedContinuesOrEndsOnANodeThatReachesNoVoter` and `TestWideFeedEndsOnlyIfAnotherNodeReachesItsSilentShard` in `internal/simulation`. They have no
+decommissioned node.
+
+**Cost:** One read of a silent shard every 5 s, for each feed.

@@ -11,14 +11,16 @@ copy kept a purged row. TypeScript missed a put likewise.
 
 **Fix:** Python's `watch` reads the first event before it returns, and raises a failure at the first iteration as before.
 
-In asyncio and TypeScript the call cannot block. It requests the start at once, but the client's next call can overtake that request. So the start is lowered to
-the timestamp of each latest read and each write of the feed's span that the client begins after the call, and ends before the first iteration. A copy from such
-a scan is therefore complete. Another client's write during the start's round trip can still precede it: without waiting or trusting a clock, a caller cannot
-name a timestamp below that write. The first event gives the start. Go's iterator is documented to start at its first event, and is unchanged.
+In asyncio and TypeScript the call cannot block. It requests the start at once, and the client's later writes and latest reads of the span wait for that. A copy
+from such a scan is therefore complete. Another client's write during the start's round trip can still precede it: without waiting or trusting a clock, a caller
+cannot name a timestamp below that write. The first event gives the start. Go's iterator is documented to start at its first event, and is unchanged.
 
-Holding back the client's other calls until the start is fixed was rejected by argument: one unavailable shard of a wide feed would stop them all.
+The first fix let those calls pass, and lowered the start to their timestamps. A model tester showed that a get on an idle shard then made a wider feed replay
+20 s of earlier changes, and that 10,000 calls of `watch` took quadratic time in TypeScript.
 
-**Test:** `test_feed_starts_at_the_call`, `test_asynchronous_feed_starts_before_a_call_that_overtakes_it`, and "a feed starts before a later scan of its client"
-in TypeScript. The reproduction misses no event.
+**Test:** `test_feed_starts_at_the_call`, `test_asynchronous_feed_starts_before_a_call_that_overtakes_it`,
+`test_read_of_an_idle_shard_does_not_lower_the_start_of_a_feed`, and "a feed starts before a later scan of its client" in TypeScript. The reproduction misses no
+event.
 
-**Cost:** Python's `watch` without `from_timestamp` blocks for a round trip, or for `timeout` during an outage. The other two open one more stream at the start.
+**Cost:** Python's `watch` without `from_timestamp` blocks for a round trip, or for `timeout` during an outage of one of its shards. In the other two, the calls
+of its span wait as long, and the start takes one more stream.

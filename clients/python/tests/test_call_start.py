@@ -103,7 +103,7 @@ def test_asynchronous_feed_starts_before_a_call_that_overtakes_it(
     cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch, is_read: bool
 ) -> None:
     prefix, is_overtaken, open_feed = b"overtaken/%d/" % is_read, threading.Event(), Client._open_feed
-    monkeypatch.setattr(Client, "_open_feed", lambda *arguments: is_overtaken.wait(60) and open_feed(*arguments))
+    monkeypatch.setattr(Client, "_open_feed", lambda *arguments: (is_overtaken.wait(1), open_feed(*arguments))[1])
 
     async def run_test() -> None:
         async with await aio.connect(cluster.addresses) as db:
@@ -161,3 +161,18 @@ def test_purges_share_a_cutoff_and_fail_alone(node: Node, monkeypatch: pytest.Mo
     errors = {index: type(result) for index, result in enumerate(asyncio.run(run_purges())) if isinstance(result, Exception)}
     assert errors == {None: {}, "denied": {17: tidemark.PermissionDeniedError}, "unavailable": {17: tidemark.CutoffTimeoutError}}[fault]
     assert [method for _, method, _ in node.calls].count("GetTimestamp") <= (14 if fault else 1)
+
+
+def test_read_of_an_idle_shard_does_not_lower_the_start_of_a_feed(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The node's scans have a lower timestamp than the feed's start."""
+
+    def open_feed(_client: Client, _span: Span, start: int | None, *_: object) -> Iterator[list[tidemark.ResolvedEvent]]:
+        yield [tidemark.ResolvedEvent(start or TIMESTAMP + 5, 7)]
+
+    async def read_start() -> int:
+        async with await aio.connect([node.address]) as db, aclosing(db.watch(SPAN)) as events:
+            await db.scan_page(SPAN)
+            return (await anext(events)).timestamp
+
+    monkeypatch.setattr(Client, "_open_feed", open_feed)
+    assert asyncio.run(read_start()) == TIMESTAMP + 5

@@ -27,8 +27,8 @@ export class Binding {
   highestTimestamp = 0n;
   /** A node has reported a cluster version with timestamp keys, adds and several preconditions. */
   hasExtendedWrites = false;
-  /** Of the feeds that are not yet iterated. A call keeps the array that it began with, so a change replaces it. */
-  feedStarts: readonly WeakRef<FeedStart>[] = [];
+  /** The unfinished ones. */
+  readonly feedStarts = new Set<FeedStart>();
 
   constructor(readonly ancestry: Ancestry) {
     this.clusterId = getClusterId(ancestry);

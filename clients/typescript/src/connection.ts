@@ -4,6 +4,7 @@ import { type Ancestry, Binding, getClusterId, selectLatest } from "./binding";
 import { CutoffBatcher } from "./cutoff-batcher";
 import { Endpoint } from "./endpoint";
 import { createArgumentError, hasErrorCode, TidemarkError } from "./errors";
+import { overlapsRequest } from "./feed-start";
 import * as kv from "./generated/api/tidemarkpb/kv";
 import { encodeMessage, type Method, methods } from "./methods";
 import { type Attempt, CLUSTER_MISMATCH, Failure, Retry, waitWithTimeout } from "./retry";
@@ -135,7 +136,17 @@ export class Connection {
   async callMethod<Request, Response>(method: Method<Request, Response>, request: Request, retry: Retry): Promise<Response | Failure> {
     const encoded = encodeMessage(method.requestType, request);
     const { binding } = retry;
-    const { feedStarts } = binding;
+    for (const { span, finished } of [...binding.feedStarts]) {
+      if (
+        overlapsRequest(span, method.path, request) &&
+        !(await waitWithTimeout(
+          finished.then(() => true),
+          retry.getRemainingMs(),
+        ))
+      ) {
+        throw new TidemarkError("UNAVAILABLE", "the call was not sent, because a feed of its keys has not started");
+      }
+    }
     // A timeout does not tell a slow call from a silent endpoint. So one overdue attempt stays open beside the later ones.
     let overdue: Attempt<Response> | undefined;
     let unknownMethodCount = 0;
@@ -155,9 +166,6 @@ export class Connection {
         if (outcome !== undefined && !(outcome instanceof Failure)) {
           if (binding.endCause?.code !== "CLOSED") {
             binding.checkCurrent();
-          }
-          for (const feedStart of feedStarts) {
-            feedStart.deref()?.observeCall(method.path, request, outcome);
           }
           return outcome;
         }

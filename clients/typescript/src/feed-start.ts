@@ -1,39 +1,24 @@
 import type * as kv from "./generated/api/tidemarkpb/kv";
 import { methods } from "./methods";
 
-/** The client's later calls can overtake the request for a feed's start. The feed then begins at the earliest of them in its span. */
-export class FeedStart {
-  /** The feed must have every change above it. */
-  timestamp = 2n ** 64n;
+/** The request for the default start of a feed. The client's later reads and writes of span wait for it, so that they cannot overtake it. */
+export interface FeedStart {
+  span: kv.Span;
+  /** It resolves once the start is fixed, or has failed. */
+  finished: Promise<unknown>;
+}
 
-  constructor(private readonly span: kv.Span) {}
+const READ_PATHS = [methods.get.path, methods.multiGet.path, methods.scan.path];
 
-  observeCall(path: string, request: unknown, response: unknown): void {
-    const read = request as Partial<kv.GetRequest & kv.MultiGetRequest & kv.ScanRequest>;
-    if (path === methods.write.path) {
-      const [{ mutations, rangeDeletes }, { commitTimestamp, alreadyRun }] = [request as kv.WriteRequest, response as kv.WriteResponse];
-      if (commitTimestamp && !alreadyRun) {
-        this.lowerTimestamp(
-          commitTimestamp - 1n,
-          mutations.map(({ key }) => key),
-          rangeDeletes,
-        );
-      }
-    } else if ([methods.get.path, methods.multiGet.path, methods.scan.path].includes(path) && !read.readTimestamp) {
-      const keys = read.key ? [read.key] : (read.keys ?? []);
-      this.lowerTimestamp((response as kv.GetResponse).readTimestamp, keys, read.span ? [read.span] : []);
-    }
+/** Reports whether request writes a key of span, or reads its latest version. */
+export function overlapsRequest({ start, end }: kv.Span, path: string, request: unknown): boolean {
+  const isBelowEnd = (key: Buffer): boolean => end.length === 0 || key.compare(end) < 0;
+  const containsKey = (key: Buffer): boolean => start.compare(key) <= 0 && isBelowEnd(key);
+  const overlapsSpan = (span: kv.Span): boolean => isBelowEnd(span.start) && (span.end.length === 0 || start.compare(span.end) < 0);
+  if (path === methods.write.path) {
+    const { mutations, rangeDeletes } = request as kv.WriteRequest;
+    return mutations.some(({ key }) => containsKey(key)) || rangeDeletes.some(overlapsSpan);
   }
-
-  private lowerTimestamp(timestamp: bigint, keys: Buffer[], spans: kv.Span[]): void {
-    const { start, end } = this.span;
-    const isBelowEnd = (key: Buffer): boolean => end.length === 0 || key.compare(end) < 0;
-    if (
-      timestamp < this.timestamp &&
-      (keys.some((key) => start.compare(key) <= 0 && isBelowEnd(key)) ||
-        spans.some((span) => isBelowEnd(span.start) && (span.end.length === 0 || start.compare(span.end) < 0)))
-    ) {
-      this.timestamp = timestamp;
-    }
-  }
+  const { key, keys, span, readTimestamp } = request as Partial<kv.GetRequest & kv.MultiGetRequest & kv.ScanRequest>;
+  return READ_PATHS.includes(path) && !readTimestamp && (span ? overlapsSpan(span) : (key ? [key] : (keys ?? [])).some(containsKey));
 }

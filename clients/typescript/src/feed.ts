@@ -2,7 +2,7 @@ import type { Timestamp } from "./arguments";
 import type { Binding } from "./binding";
 import type { Connection } from "./connection";
 import { TidemarkError } from "./errors";
-import { FeedStart } from "./feed-start";
+import type { FeedStart } from "./feed-start";
 import type * as feed from "./generated/api/tidemarkpb/feed";
 import type * as kv from "./generated/api/tidemarkpb/kv";
 import { methods } from "./methods";
@@ -27,8 +27,8 @@ export type FeedEvent =
 
 export interface WatchOptions {
   /**
-   * The feed has the changes above this timestamp. The default is requested at the call, and precedes this client's later reads and
-   * writes of the span that end before the first iteration.
+   * The feed has the changes above this timestamp. The default is requested at the call, and this client's later reads and
+   * writes of the span wait for it.
    */
   fromTimestamp?: Timestamp | undefined;
   /** The feed ends once it has resolved this timestamp. */
@@ -107,19 +107,14 @@ export function startEvents(
   request: feed.WatchRequest,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<FeedEvent, void> {
-  const start = new FeedStart(request.span as kv.Span);
-  const listOthers = (): WeakRef<FeedStart>[] => binding.feedStarts.filter((other) => (other.deref() ?? start) !== start);
-  binding.feedStarts = [...listOthers(), new WeakRef(start)];
   const probe = readEvents(connection, binding, { ...request }, signal);
   const firstEvent = probe.next().finally(() => probe.return());
-  firstEvent.catch(() => {}); // The first iteration throws it.
+  const finishStart = (): boolean => binding.feedStarts.delete(start);
+  // The first iteration throws a failure.
+  const start: FeedStart = { span: request.span as kv.Span, finished: firstEvent.then(finishStart, finishStart) };
+  binding.feedStarts.add(start);
   return (async function* () {
-    try {
-      const timestamp = (await firstEvent).value?.timestamp ?? 0n;
-      request.fromTimestamp = timestamp < start.timestamp ? timestamp : start.timestamp;
-    } finally {
-      binding.feedStarts = listOthers();
-    }
+    request.fromTimestamp = (await firstEvent).value?.timestamp ?? 0n;
     yield* readEvents(connection, binding, request, signal);
   })();
 }

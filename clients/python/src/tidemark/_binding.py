@@ -1,7 +1,6 @@
 """A client's use of one cluster, and the choice of its successor."""
 
 import threading
-import weakref
 from collections.abc import Collection
 
 from tidemark._errors import ClusterReplacedError, TwoSuccessorsError
@@ -36,16 +35,8 @@ class Binding:
         self.cluster_version = 0
         # The highest commit or read timestamp of any response.
         self.highest_timestamp, self._timestamp_lock = 0, threading.Lock()
-        self._feed_starts: weakref.WeakSet[FeedStart] = weakref.WeakSet()
-
-    def add_feed_start(self, start: FeedStart) -> None:
-        """Make start observe the calls that begin from now on, for as long as it has a reference."""
-        with self._timestamp_lock:
-            self._feed_starts.add(start)
-
-    def list_feed_starts(self) -> list[FeedStart]:
-        with self._timestamp_lock:
-            return list(self._feed_starts) if self._feed_starts else []
+        # The unfinished ones. Each operation on the set is atomic.
+        self.feed_starts: set[FeedStart] = set()
 
     def observe_timestamp(self, timestamp: int) -> None:
         with self._timestamp_lock:

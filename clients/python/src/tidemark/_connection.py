@@ -18,7 +18,15 @@ from grpc_status import rpc_status
 
 from tidemark._binding import Ancestry, Binding, select_latest
 from tidemark._endpoint import Endpoint
-from tidemark._errors import ClosedError, ClusterReplacedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError, TwoSuccessorsError
+from tidemark._errors import (
+    ClosedError,
+    ClusterReplacedError,
+    CutoffTimeoutError,
+    InvalidArgumentError,
+    NotFoundError,
+    TwoSuccessorsError,
+    UnavailableError,
+)
 from tidemark._retry import CLUSTER_MISMATCH, AttemptError, HoldChange, Retry, SpanChange
 from tidemark._stream import MAX_MESSAGE_BYTES
 from tidemark.proto import kv_pb2
@@ -179,7 +187,10 @@ class Connection:
         if len(encoded) > MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
-        index, timeout_count, feed_starts = self._preferred_index, 0, retry.binding.list_feed_starts()
+        for feed_start in retry.binding.feed_starts.copy():
+            if feed_start.overlaps_request(request) and not feed_start.is_finished.wait(retry.get_remaining_seconds()):
+                raise UnavailableError("the call was not sent, because a feed of its keys has not started")
+        index, timeout_count = self._preferred_index, 0
         while True:
             self.check_open()
             retry.binding.check_current()
@@ -205,8 +216,6 @@ class Connection:
                     self._preferred_index = index
                     result = response_type.FromString(response)
                     retry.binding.observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
-                    for feed_start in feed_starts:
-                        feed_start.observe_call(request, result)
                     return result
                 failure = _decode_failure(endpoint, None)
             if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.

@@ -1,34 +1,36 @@
 """The start of a feed whose call cannot wait for it."""
 
+import threading
+
 from google.protobuf.message import Message
 
 from tidemark.proto import kv_pb2
 
 
 class FeedStart:
-    """The client's later calls can overtake the request of a feed. The feed then begins at the earliest of them in its span."""
+    """The client's later reads and writes of span wait for it, so that they cannot overtake its request."""
 
     def __init__(self, span: kv_pb2.Span) -> None:
         self._span = span
-        # The feed must have every change above each of these.
-        self.timestamps: list[int] = []
+        # It is set once the start is fixed, or has failed.
+        self.is_finished = threading.Event()
 
-    def observe_call(self, request: Message, response: Message) -> None:
+    def overlaps_request(self, request: Message) -> bool:
         spans: list[kv_pb2.Span] = []
-        match request, response:
-            case kv_pb2.WriteRequest() as write, kv_pb2.WriteResponse(commit_timestamp=timestamp, already_run=False) if timestamp:
-                keys, spans, timestamp = [mutation.key for mutation in write.mutations], list(write.range_deletes), timestamp - 1
-            case kv_pb2.GetRequest(read_timestamp=0, key=key), kv_pb2.GetResponse(read_timestamp=timestamp):
+        match request:
+            case kv_pb2.WriteRequest() as write:
+                keys, spans = [mutation.key for mutation in write.mutations], list(write.range_deletes)
+            case kv_pb2.GetRequest(read_timestamp=0, key=key):
                 keys = [key]
-            case kv_pb2.MultiGetRequest(read_timestamp=0) as read, kv_pb2.MultiGetResponse(read_timestamp=timestamp):
+            case kv_pb2.MultiGetRequest(read_timestamp=0) as read:
                 keys = list(read.keys)
-            case kv_pb2.ScanRequest(read_timestamp=0, span=span), kv_pb2.ScanResponse(read_timestamp=timestamp):
+            case kv_pb2.ScanRequest(read_timestamp=0, span=span):
                 keys, spans = [], [span]
             case _:
-                return
-        spans += (kv_pb2.Span(start=key, end=key + b"\0") for key in keys)
-        if timestamp < min(self.timestamps, default=2**64) and any(self._overlaps_span(span) for span in spans):
-            self.timestamps.append(timestamp)
+                return False
+        return any(self._overlaps_span(key, key + b"\0") for key in keys) or any(
+            self._overlaps_span(span.start, span.end) for span in spans
+        )
 
-    def _overlaps_span(self, span: kv_pb2.Span) -> bool:
-        return (not span.end or self._span.start < span.end) and (not self._span.end or span.start < self._span.end)
+    def _overlaps_span(self, start: bytes, end: bytes) -> bool:
+        return (not end or self._span.start < end) and (not self._span.end or start < self._span.end)

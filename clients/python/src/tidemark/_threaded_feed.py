@@ -18,25 +18,29 @@ class ThreadedFeed:
     def __init__(self, open_feed: OpenFeed, from_timestamp: int | datetime | None) -> None:
         self._open_feed, self._from_timestamp = open_feed, from_timestamp
         self._executor = ThreadPoolExecutor(1, "tidemark-feed")
-        self._start: tuple[FeedStart, Future[int]] | None = None
+        self._start: Future[int] | None = None
 
     def request_start(self, start: FeedStart, binding: Binding) -> None:
         """Fix the default start now. No stream stays open for it, because the feed may never be read."""
-        binding.add_feed_start(start)
-        self._start = start, self._executor.submit(_fetch_start, self._open_feed)
+
+        def finish_start(_: Future[int]) -> None:
+            binding.feed_starts.discard(start)
+            start.is_finished.set()
+
+        binding.feed_starts.add(start)
+        self._start = self._executor.submit(_fetch_start, self._open_feed)
+        self._start.add_done_callback(finish_start)
 
     async def read_events(self) -> AsyncGenerator[Event, None]:
         responses = None
         try:
             if self._start is not None:
-                self._from_timestamp = min([await asyncio.wrap_future(self._start[1]), *self._start[0].timestamps])
-                self._start = None
+                self._from_timestamp = await asyncio.wrap_future(self._start)
             responses = self._open_feed(self._from_timestamp)
             while (events := await asyncio.wrap_future(self._executor.submit(_read_response, responses))) is not None:
                 for event in events:
                     yield event
         finally:
-            self._start = None
             if responses is not None:
                 self._executor.submit(responses.close)
             self._executor.shutdown(wait=False)

@@ -167,8 +167,7 @@ class Client:
     ) -> AsyncGenerator[Event, None]:
         """See tidemark.Client.watch. Each open feed has a thread of its own.
 
-        The default start is requested at the call, and precedes this client's later reads and writes of span that end before the
-        first iteration. The first event resolves it.
+        The default start is requested at the call, and this client's later reads and writes of span wait for it.
         """
         bound = self._client._bind_call()
         feed = ThreadedFeed(lambda start: bound._open_feed(span, start, until_timestamp, cluster_id), from_timestamp)
