@@ -630,3 +630,4 @@
 | [One user's client IDs stop the new clients of all users](results-block-other-users.md) | fixed |
 | [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
 | [After a promotion, merge or snapshot, a first scan can precede the index of a very large span](large-span-outruns-index.md) | open |
+| [`retention set` removed rows that its preview had not shown](retention-confirmation-outdated.md) | fixed |
