@@ -17,4 +17,4 @@ moved](offboarding-leaves-author-entries.md). That was not built.
 
 **Test:** `TestProcedureErasesAPersonFromAPurgeThatIsUndone` in `internal/cli`. Its case of `import --undo` is expected to fail.
 
-**Cost:** The script runs an export for each channel instead of a scan. Under a legal hold it needs `read-held`.
+**Cost:** The script runs an export for each channel instead of a scan. With TLS it needs `hold` and `read-held`, as a model tester showed.
