@@ -6,7 +6,7 @@ slip, or if a bug's entry shows that it cannot be kept. The states are model-lab
 | Topic | The two statements | State |
 |---|---|---|
 | Overlapping tombstones | Reads are under 10 times slower; some are up to 3,000 times slower | **Open:** [first scans and varying timestamps](bugs/overlap-read-latency.md). The promise stands. [A small cache](bugs/scan-cache-thrashing.md) and [`written_after`](bugs/written-after-latency.md) are fixed. |
-| Clocks | No answer depends on one; the order across shards, request IDs and the history do | **Open:** [scan order](bugs/known-scan-order.md), [history](bugs/clock-step-shortens-history.md). The promise stands. [Two wrong clocks](bugs/minority-clocks.md), [request IDs](bugs/request-threshold-ahead.md) and [receipts](bugs/unpublished-receipt-denied.md) are fixed. |
+| Clocks | No answer depends on one; the order across shards, request IDs and the history do | [Scan order](bugs/known-scan-order.md) is fixed. **Open:** [history](bugs/clock-step-shortens-history.md). The promise stands. [Two wrong clocks](bugs/minority-clocks.md), [request IDs](bugs/request-threshold-ahead.md) and [receipts](bugs/unpublished-receipt-denied.md) are fixed. |
 | Retried batches | One applies once; an ID with another home shard is a new write | **Open:** [a reused ID](bugs/reused-request-id.md). [A pending sequence](bugs/pending-sequence-reuse.md) is fixed. A call without an ID, or from another user, is no retry. |
 | Erasure deadline | 24 hours without condition; holds, silent nodes and restored disks delay it | **Open:** [outages](bugs/erasure-late-after-outage.md), [unrelated shards](bugs/unrelated-failure-delays-erasure.md), [restored disks](bugs/unreported-restored-disk.md). A hold delays it by design, and [free blocks](../docs/purges.md#erasure) are not covered. |
 | Start of a cutoff | Fixed as the command starts; fixed once connected, or with a seal at the commit | Resolved by [counting from the start](bugs/cli-dial-cutoff.md). Slip corrected: the pages name the exception for `--seal`. The command's help does not. |

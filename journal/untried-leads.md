@@ -7,22 +7,29 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Lead | Where |
 |---|---|
-| A restore finds the IDs of held tombstones by commit timestamp, which two shards can share after a clock step. | `backup/` |
 | One checked record had a count of 19 instead of 18. A load that the record did not observe probably explains it, but that is not proved. | `load/` |
 | A split by size inside a large held, purged span during a restore can leave a purged key as a bound. | `backup/` |
-| A node without a copy of the restore's record does not pause retention policies. | `purge/retention` |
 | If a copy of a cluster appends to the repository first, the original is fenced for good. | `backup/` |
 | A failure between stopping a policy and marking its purges as undone leaves the policy stopped. | `cli/importer/undo.go` |
-| A recovery can give up a kept purge, if a log has no checkpoint or has a retry of that finished purge. | `recovery/log_report.go` |
-| A merge's source is erased before a quorum of the target has a checkpoint, on a full disk or beside voters of 0.9.0. | `store/replaced_shards.go` |
-| Old versions of the directory's cluster record can still hold an erased bound. Five attempts did not show it. | `directory/` |
-| The merge of a purged bound skips the check of voter counts, even if new rows have arrived. | `directory/purged_bounds.go` |
+| A recovery can give up a kept purge, if a log has no checkpoint. | `recovery/log_report.go` |
+| A merge's source is erased before a quorum of the target has a checkpoint, beside voters of 0.9.0. | `store/replaced_shards.go` |
 | With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
-| `FinishRecovery` does not compare the shards' policies if the recovery lost the cluster version. Such a loss was seen. | `directory/` |
-| A take-over does not count a cluster that is still restoring as a running writer. | `backup/` |
-| A job's end bound is no row's prefix, so point deletes never mark it. | `directory/purged_bounds.go` |
-| `getOldestStart` and `checkShorterKeep` subtract from the wall time, and not from the [elapsed time](clock-history.md). | `backup/` |
-| `import --undo POLICY` leaves the policy running if no receipt covers the file's rows. | `cli/importer/undo.go` |
+| A default read can have a write that a get on its home shard, outside the read, briefly lacks. | `coordinator/suspended_read.go` |
+| `recordKeptPurges` trusts the pending purges of discarded logs, and of a parent whose split has moved them. | `recovery/plan.go` |
+| Purges that counted as kept had rows in 4 of 28 recoveries from old disks without witnesses, and in none of 52 with them. Seen. | `recovery/` |
+| Old disks that have served can make `recover` skip its watch of the repository, and freeze the running cluster. | `recovery/backup.go` |
+| A split before a receipt's release can leave its name in the wrong shard. | `shard/` |
+| `--live --undo --allow-stale` does not check the stale spans' own times against rollbacks. With over 20 of them, it can mark purges whose rows do not return. | `backup/` |
+| Beside nodes of 0.9.0, `--live --undo` can restore too early a time, and mark the purge. Seen. | `backup/` |
+| The check for a running writer precedes the prompt of a take-over, so a writer that returns meanwhile is fenced. | `backup/` |
+| If a take-over with `--undo POLICY_ID` is lost before its first round of the ledger, the next restore has the rows and the running policy. | `backup/` |
+| A lossy recovery can revert `--receipt-retention`, lose the first `backup schedule`, and drop the ledger's seals. | `backup/successor.go` |
+| A change file that is damaged in place, or a lost file of a base, causes no new base. Only `backup verify` finds it. | `backup/` |
+| Retention can remove a channel's author entries before its messages in another shard, so the erasure of a person misses those. | `/docs/data-modelling.md` |
+| An interrupted `purge undo` exits with 3, although it may have marked its purges. Seen. | `cli/purge_undo.go` |
+| `purge wait --require-empty` does not check the keys that the receipt hides from its user. | `cli/purge.go` |
+| A hold's release during a merge restores an earlier watermark, which might return erased receipts to `committed`. | `merge/` |
+| One manual bound inside a purge outlived `erased`. Seen once. `NodeRecord.regressed_watermarks` can also hold a merged bound. | `merge/boundary.go` |
 
 ## Could crash, hang or break another promise
 
@@ -31,7 +38,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | An audit at `df8c563` failed its `recovery` promise: a write from the time of an isolation was refused because its shard had evicted results. Seen in one run of two. | `shard/`, `/audit/` |
 | A directory leader that loses only its RPC channel keeps leading, and no purge's state can be read. | `directory/` |
 | A shard ran about 25 erasure compactions without input tables. Seen in three runs. | `store/scheduler` |
-| A repository without its newest change file passes `backup verify`, and restores an earlier time. Seen. | `backup/` |
 | Two failures just as a follower discards its outdated tables can leave it without a snapshot. | `store/outdated_tables.go` |
 | After a pause under 1,000 clients, the p99 stayed 87 times the normal one in one run of three, on a contended host. | `routing/prober.go` |
 | `TestEquallySlowFlushesCauseNoSeriesOfTransfers` fails on one of twelve other seeds, so leaderships can still flap on equally slow disks. | `liveness/` |
@@ -63,8 +69,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Python endpoints that answer a probe, but reach no leader, hold an attempt for 10 s instead of 4 s. | `/clients/python/src/tidemark/_connection.py` |
 | With `Status.IsVerified` [one sync later](bugs/stop-after-ready.md), `TestEquallySlowFlushesCauseNoSeriesOfTransfers` had five elections against its limit of four. Seen. | `store/slow_tables_test.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/scheduler` |
-| A feed's catch-up on one hot key looks quadratic: 7,500 of 20,000 versions took 60 s. Seen. | `feed/` |
-| After stalls longer than `--history`, latest multi-gets failed with `BELOW_GC_THRESHOLD`. Seen four times. | `coordinator/` |
 | A paused node that the directory's leader does not watch delayed `backup create` by 51 s. Seen once. | `backup/` |
 | With three lasting cut links, erasure stayed overdue on purged bounds, and `verify` ran for over 90 s. Seen. | `directory/purged_bounds.go` |
 | After two lost disks, a cut link between two other voters and a restart of one of those, a shard waited and `status` advised `recover`. Seen once. | `replica/rejoin/` |
@@ -82,7 +86,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | As two of five nodes failed or returned at 70% of the peak, writes [waited over 4 s](results-of-0.9.0.md). Seen in one run, on busy cores. | `chaos/` |
 | On [120 machines](fleet-of-0.8.0.md), purges with a quorum got `CUTOFF_TIMEOUT`: seven with a zone cut off, and two without a fault. Seen. | `coordinator/cutoff.go` |
 | On those machines, a zone's loss delayed writes by up to 5.6 s, and one write took 6.2 s without a fault. Seen. | `routing/` |
-| A stuck move leaves a bound's mark set, which stalls the watermarks of two shards. | `directory/purged_bounds.go` |
 | A load job's splits bypass the memory limit of splits, and need no `hold` permission. | `replica/split_memory.go` |
 | After two failed appends in a row, expired files are deleted without a segment, so `backup verify` fails briefly. | `backup/` |
 | Before `upgrade finalize`, an expired stream can briefly return to the catalog. | `backup/repository` |
@@ -90,10 +93,23 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A node that reached no voter of the directory or of a merge's target kept the source for all 10 s of a simulation. Seen, not traced. | `store/replaced_shards.go` |
 | A frozen source that a node keeps answers without the merged shard's route. | `store/replaced_shards.go` |
 | `GetRoutes` fails on a node without a cluster record or replicas, and the CLI probes with it. | `server/` |
-| Under a policy, a marked bound may merge before an offboarding leaves the history, and copy the purged rows. | `merge/boundary.go` |
 | A gRPC retry got `REQUEST_EXPIRED` because "other values are stored". Seen once, not traced. | `shard/` |
 | While `recover finish` stays refused, no garbage is collected, and the tombstones' memory grows. | `purge/hold` |
 | `TestShardCountFollowsTheData` did not finish within minutes. Seen once, with one stack sample in the harness. | `simulation/` |
+| A prepared write whose home shard is lost for good blocks its keys in the intact shards for ever. `retention list` fails across that shard. | `coordinator/` |
+| A take-over of a full repository cannot append its fence, so the restore stays closed. | `backup/` |
+| With two to four cut links and backups, loads stalled for up to 18 s, and undos for 24 s. Seen. | `backup/` |
+| `backup verify` ran for over 150 s at `--backup-rate 1KiB` after faults. Seen once. | `backup/` |
+| `shard split --timeout 5s` had not returned after 120 s, during merges, kills and pauses. Seen once. | `cli/` |
+| `export --resume` of a complete file does not release its hold. | `cli/export_hold.go` |
+| A new leader restarts the deadline of a retention pass, which can suppress `TidemarkRetentionOverdue`. | `purge/retention` |
+| A user with several spans in one shard gets no temporary job, so its import is refused once it outlasts `--history`. | `cli/importer/temporary_job.go` |
+| A suspension of the directory's voters, while other nodes run, delays all retention by its length. | `purge/clockhistory` |
+| The estimate of results counts 216 bytes for an active client that may have 12 KiB. | `shard/active_clients.go` |
+| A restore's budget is for one request. Concurrent live restores, its range deletes, and files of 32 MiB are outside `--memory`. | `backup/` |
+| An S3 server's 409 for a parallel conditional upload cancels the slow first attempt. | `backup/objectstore` |
+| `TestOutageOfTheWholeRepositoryRestrictsNoNode` failed on 4 of 25 other seeds, and `TestSparseScansMatchReferenceMap` misses its coverage on seeds 18 and 33. Seen. | `simulation/` |
+| The visibility index omits spans with over 1,024 hidden rows, or 64 further live ones, for each tombstone. | `lsm/` |
 
 ## Remainders without a test
 
@@ -134,5 +150,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A base that needs a hold while a shard is unavailable; the fence of undo marks under TLS | `backup/`, `purge/` |
 | A resumed virtual machine whose peers are down; wrong clocks with one replica, two nodes or a take-over | `purge/clockhistory` |
 | The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
-| The 200,000 seeds and the full-size chaos scenarios have not run on release 0.10.0. | `simulation/`, `chaos/` |
-| The fixes for a [late node](bugs/late-survivor-removes-young-rows.md) and for a [repeated seal](bugs/seal-reserve-never-refunded.md) were only read by a second model. | `purge/`, `replica/` |
+| The 200,000 seeds and the full-size chaos scenarios have not run on releases 0.10.0 and 0.11.0. | `simulation/`, `chaos/` |
+| The fix for a [repeated seal](bugs/seal-reserve-never-refunded.md) was only read by a second model. Steps of the clocks run only in the simulation. | `purge/`, `replica/` |
+| The conformance suite has no concurrent calls. The clients' own suites test bursts, queues and the start of feeds. | `/clients/conformance` |
