@@ -36,6 +36,9 @@ const (
 	SuspensionStep_KIND_RESUME SuspensionStep_Kind = 3
 	// End the suspension of a failed attempt.
 	SuspensionStep_KIND_CANCEL SuspensionStep_Kind = 4
+	// Run the other rounds on the shards of spans, and return the read's timestamp with is_ordered. The request also has
+	// get_read_timestamp, which a leader below cluster version 5 answers instead.
+	SuspensionStep_KIND_COORDINATE SuspensionStep_Kind = 5
 )
 
 // Enum value maps for SuspensionStep_Kind.
@@ -46,6 +49,7 @@ var (
 		2: "KIND_FENCE",
 		3: "KIND_RESUME",
 		4: "KIND_CANCEL",
+		5: "KIND_COORDINATE",
 	}
 	SuspensionStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -53,6 +57,7 @@ var (
 		"KIND_FENCE":       2,
 		"KIND_RESUME":      3,
 		"KIND_CANCEL":      4,
+		"KIND_COORDINATE":  5,
 	}
 )
 
@@ -535,6 +540,7 @@ type SuspensionStep struct {
 	SuspensionId       uint64                 `protobuf:"fixed64,2,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
 	TimeoutNanoseconds int64                  `protobuf:"varint,3,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	ReadTimestamp      uint64                 `protobuf:"fixed64,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	Spans              []*tidemarkpb.Span     `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -595,6 +601,13 @@ func (x *SuspensionStep) GetReadTimestamp() uint64 {
 		return x.ReadTimestamp
 	}
 	return 0
+}
+
+func (x *SuspensionStep) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
 }
 
 // OperandQuery reads the keys of a verified write's preconditions and adds.
@@ -1059,8 +1072,10 @@ type ShardResponse struct {
 	RetentionEffect *RetentionEffect              `protobuf:"bytes,172,opt,name=retention_effect,json=retentionEffect,proto3" json:"retention_effect,omitempty"`
 	Operands        []*tidemarkpb.Row             `protobuf:"bytes,173,rep,name=operands,proto3" json:"operands,omitempty"`
 	// For a Prepare: the commit_limit of the part.
-	CommitLimit   uint64 `protobuf:"fixed64,174,opt,name=commit_limit,json=commitLimit,proto3" json:"commit_limit,omitempty"`
-	SuspensionId  uint64 `protobuf:"fixed64,62,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	CommitLimit  uint64 `protobuf:"fixed64,174,opt,name=commit_limit,json=commitLimit,proto3" json:"commit_limit,omitempty"`
+	SuspensionId uint64 `protobuf:"fixed64,62,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	// Set if timestamp is the result of KIND_COORDINATE.
+	IsOrdered     bool `protobuf:"varint,63,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1269,13 @@ func (x *ShardResponse) GetSuspensionId() uint64 {
 		return x.SuspensionId
 	}
 	return 0
+}
+
+func (x *ShardResponse) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
 }
 
 // ShardSurvey is what a backup's ledger needs to know about a shard.
@@ -1796,19 +1818,21 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vChangeQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x06R\athrough\"\xb1\x02\n" +
+	"\athrough\x18\x03 \x01(\x06R\athrough\"\xef\x02\n" +
 	"\x0eSuspensionStep\x12@\n" +
 	"\x04kind\x18\x01 \x01(\x0e2,.tidemark.coordinator.v1.SuspensionStep.KindR\x04kind\x12#\n" +
 	"\rsuspension_id\x18\x02 \x01(\x06R\fsuspensionId\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12%\n" +
-	"\x0eread_timestamp\x18\x04 \x01(\x06R\rreadTimestamp\"`\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x06R\rreadTimestamp\x12'\n" +
+	"\x05spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"u\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_SUSPEND\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_FENCE\x10\x02\x12\x0f\n" +
 	"\vKIND_RESUME\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"u\n" +
+	"\vKIND_CANCEL\x10\x04\x12\x13\n" +
+	"\x0fKIND_COORDINATE\x10\x05\"u\n" +
 	"\fOperandQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12)\n" +
@@ -1838,7 +1862,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x89\t\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xa8\t\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -1864,7 +1888,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x10retention_effect\x18\xac\x01 \x01(\v2(.tidemark.coordinator.v1.RetentionEffectR\x0fretentionEffect\x12-\n" +
 	"\boperands\x18\xad\x01 \x03(\v2\x10.tidemark.v1.RowR\boperands\x12\"\n" +
 	"\fcommit_limit\x18\xae\x01 \x01(\x06R\vcommitLimit\x12#\n" +
-	"\rsuspension_id\x18> \x01(\x06R\fsuspensionIdJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xa6\x03\n" +
+	"\rsuspension_id\x18> \x01(\x06R\fsuspensionId\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18? \x01(\bR\tisOrderedJ\x04\b\x14\x10\x15J\x04\bF\x10G\"\xa6\x03\n" +
 	"\vShardSurvey\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x126\n" +
 	"\x17request_timestamp_bound\x18\x02 \x01(\x06R\x15requestTimestampBound\x12#\n" +
@@ -1981,37 +2007,38 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	10, // 19: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
 	22, // 20: tidemark.coordinator.v1.ChangeQuery.spans:type_name -> tidemark.v1.Span
 	0,  // 21: tidemark.coordinator.v1.SuspensionStep.kind:type_name -> tidemark.coordinator.v1.SuspensionStep.Kind
-	21, // 22: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
-	22, // 23: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
-	22, // 24: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
-	22, // 25: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	21, // 26: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	28, // 27: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	22, // 28: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	29, // 29: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	30, // 30: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	31, // 31: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	32, // 32: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	33, // 33: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
-	34, // 34: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	24, // 35: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
-	35, // 36: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
-	36, // 37: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
-	26, // 38: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
-	12, // 39: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
-	37, // 40: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
-	6,  // 41: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
-	38, // 42: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
-	21, // 43: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	1,  // 44: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	11, // 45: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	22, // 46: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
-	30, // 47: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	22, // 22: tidemark.coordinator.v1.SuspensionStep.spans:type_name -> tidemark.v1.Span
+	21, // 23: tidemark.coordinator.v1.OperandQuery.id:type_name -> tidemark.v1.RequestId
+	22, // 24: tidemark.coordinator.v1.RetentionQuery.span:type_name -> tidemark.v1.Span
+	22, // 25: tidemark.coordinator.v1.RetentionQuery.after:type_name -> tidemark.v1.Span
+	22, // 26: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	21, // 27: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	28, // 28: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	22, // 29: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	29, // 30: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	30, // 31: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	31, // 32: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	32, // 33: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	33, // 34: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.NamedSeal
+	34, // 35: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	24, // 36: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	35, // 37: tidemark.coordinator.v1.ShardResponse.named_run:type_name -> tidemark.shard.v1.NamedRun
+	36, // 38: tidemark.coordinator.v1.ShardResponse.load:type_name -> tidemark.v1.LoadResponse
+	26, // 39: tidemark.coordinator.v1.ShardResponse.request_policy:type_name -> tidemark.shard.v1.RequestPolicy
+	12, // 40: tidemark.coordinator.v1.ShardResponse.survey:type_name -> tidemark.coordinator.v1.ShardSurvey
+	37, // 41: tidemark.coordinator.v1.ShardResponse.policies:type_name -> tidemark.v1.RetentionPolicy
+	6,  // 42: tidemark.coordinator.v1.ShardResponse.retention_effect:type_name -> tidemark.coordinator.v1.RetentionEffect
+	38, // 43: tidemark.coordinator.v1.ShardResponse.operands:type_name -> tidemark.v1.Row
+	21, // 44: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	1,  // 45: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	11, // 46: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	22, // 47: tidemark.coordinator.v1.FloorRequest.read_span:type_name -> tidemark.v1.Span
+	30, // 48: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
