@@ -58,6 +58,8 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.surveyShard()
 	case request.Load != nil:
 		handler.loadRows()
+	case request.SuspensionStep != nil: // It can come with GetReadTimestamp.
+		handler.runSuspensionStep()
 	case request.GetReadTimestamp:
 		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
@@ -67,8 +69,6 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.reachTimestamp()
 	case request.CheckUnchanged != nil:
 		handler.checkUnchanged(route.Shard)
-	case request.SuspensionStep != nil:
-		handler.runSuspensionStep()
 	case request.GetVoterReport:
 		store.Voters.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})

@@ -21,7 +21,7 @@ const (
 	proposeRetryDelay = 10 * time.Millisecond
 )
 
-// ledShard is the two-phase commit work of one shard, during one period of local leadership.
+// ledShard is the cross-shard work of one shard, during one period of local leadership.
 type ledShard struct {
 	coordinator *Coordinator
 	id          identity.ShardID
@@ -34,6 +34,8 @@ type ledShard struct {
 	querying map[tombstone.RequestID]bool
 	// queryJob is cancelled when the leadership ends.
 	queryJob *job
+	// suspensionQueues holds the latest reads that this leader coordinates, by encodeShardIDs.
+	suspensionQueues map[string]*suspensionQueue
 }
 
 // newJob returns a job in the shard's key space.
@@ -47,6 +49,7 @@ func (coordinator *Coordinator) getOrCreateLedShard(shardID identity.ShardID) *l
 		led = &ledShard{
 			coordinator: coordinator, id: shardID, state: new(shard.State),
 			commits: map[tombstone.RequestID]*commit{}, querying: map[tombstone.RequestID]bool{},
+			suspensionQueues: map[string]*suspensionQueue{},
 		}
 		led.queryJob = led.newJob(requestTimeout)
 		coordinator.ledShards[shardID] = led

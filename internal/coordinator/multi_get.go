@@ -103,7 +103,11 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 	for index, key := range get.keys {
 		spans[index] = keyspan.FromKey(key)
 	}
-	get.job.findStrictTimestamp(spans, !get.isStrict, get.respond, readAt)
+	if get.isStrict {
+		get.job.findStrictTimestamp(spans, get.respond, nil, readAt)
+	} else {
+		get.job.findStrictTimestamp(spans, get.respond, readAt, readAt)
+	}
 }
 
 func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {

@@ -85,7 +85,8 @@ func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard, rep
 		case failure == nil:
 			poll.startScans(readTimestamp, shards)
 		case failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED:
-			poll.job.findTimestampBySuspension(spans, poll.failScans, func(readTimestamp uint64) { poll.startScans(readTimestamp, nil) })
+			poll.job.findTimestampBySuspension(spans, poll.failScans, func() { poll.startScans(readTimestamp, shards) },
+				func(readTimestamp uint64) { poll.startScans(readTimestamp, nil) })
 		default:
 			poll.failScans(&pb.Response{Error: failure})
 		}

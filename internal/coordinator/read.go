@@ -212,12 +212,18 @@ func (scan *pageScan) chooseTimestamp() {
 
 // askLeaders starts the scan at the highest timestamp of its leaders, which the other shards then have to log.
 func (scan *pageScan) askLeaders() {
-	if scan.request.Strict || scan.job.coordinator.hasOrderedReads() { // The second round makes every shard reach the timestamp.
-		scan.job.findStrictTimestamp(spanSet{scan.remaining}, !scan.request.Strict, scan.respond, scan.start)
-		return
+	startUnordered := func(readTimestamp uint64) {
+		scan.needsFence = true
+		scan.start(readTimestamp)
 	}
-	scan.needsFence = true
-	scan.job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
+	switch { // The second round of findStrictTimestamp makes every shard reach the timestamp.
+	case scan.request.Strict:
+		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, nil, scan.start)
+	case scan.job.coordinator.hasOrderedReads():
+		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, startUnordered, scan.start)
+	default:
+		scan.job.findReadTimestamp(scan.remaining, scan.respond, startUnordered)
+	}
 }
 
 // addPage adds one shard's page of the span requested, and continues or responds.

@@ -22,8 +22,9 @@ func (coordinator *Coordinator) hasOrderedReads() bool {
 	return coordinator.options.MayHaveGate(version.OrderedReads)
 }
 
-// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans, or for an ordered one if maySuspend is set.
-func (job *job) findStrictTimestamp(spans spanSet, maySuspend bool, respond Responder, done func(readTimestamp uint64)) {
+// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans, or for an ordered one if continueUnordered is not nil.
+// That gets the result of findReadTimestampOfKeys, instead of done, if the cluster turns out to lack version.OrderedReads.
+func (job *job) findStrictTimestamp(spans spanSet, respond Responder, continueUnordered, done func(readTimestamp uint64)) {
 	hull, startTime := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, job.getTime()
 	var makeAttempt func()
 	makeAttempt = func() {
@@ -41,8 +42,8 @@ func (job *job) findStrictTimestamp(spans spanSet, maySuspend bool, respond Resp
 					done(readTimestamp)
 				case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
 					respond(&pb.Response{Error: failure})
-				case maySuspend:
-					job.findTimestampBySuspension(spans, respond, done)
+				case continueUnordered != nil:
+					job.findTimestampBySuspension(spans, respond, func() { continueUnordered(readTimestamp) }, done)
 				case job.getTime()-startTime < maxPageTime:
 					job.coordinator.scheduleRetry(strictReadBackoff, makeAttempt)
 				default:

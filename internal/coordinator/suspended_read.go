@@ -6,7 +6,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -17,12 +16,6 @@ import (
 //
 // The read takes effect at the end of round 2. Every write in it was sent by then, and is in every later read. No other was visible.
 // Rounds 1 and 2 wait for no commit, so concurrent reads cannot deadlock.
-
-// The first timeout of a suspension is minSuspensionTimeout and suspensionRoundTripCount round trips. Each attempt doubles it.
-const (
-	minSuspensionTimeout     = 50 * time.Millisecond
-	suspensionRoundTripCount = 4
-)
 
 // suspendedRead is one attempt.
 type suspendedRead struct {
@@ -35,33 +28,6 @@ type suspension struct {
 	// key lies in the suspended shard.
 	key []byte
 	id  uint64
-}
-
-// findTimestampBySuspension returns the timestamp of a latest read of spans, above which all of their shards then stamp.
-func (job *job) findTimestampBySuspension(spans spanSet, respond Responder, done func(readTimestamp uint64)) {
-	job.coordinator.stats.SuspendingReadCount++
-	startTime := job.getTime()
-	var makeAttempt func(timeout time.Duration)
-	makeAttempt = func(timeout time.Duration) {
-		read := &suspendedRead{job: new(*job)}
-		read.runRounds(spans, timeout, func(readTimestamp hlc.Timestamp, failure *pb.Error) {
-			if failure == nil {
-				done(uint64(readTimestamp))
-				return
-			}
-			read.cancelSuspensions()
-			switch {
-			case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
-				respond(&pb.Response{Error: failure})
-			case job.hasExpired(startTime):
-				respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-					"the leaders of the read did not agree on a timestamp within %s: %s", job.timeout, failure.Message)})
-			default:
-				job.coordinator.scheduleRetry(strictReadBackoff, func() { makeAttempt(min(2*timeout, replica.MaxSuspensionTimeout)) })
-			}
-		})
-	}
-	makeAttempt(minSuspensionTimeout + suspensionRoundTripCount*job.coordinator.options.Liveness.GetRoundTrip())
 }
 
 func (read *suspendedRead) runRounds(spans spanSet, timeout time.Duration, done func(hlc.Timestamp, *pb.Error)) {
@@ -125,6 +91,8 @@ func (handler *shardHandler) runSuspensionStep() {
 		return
 	}
 	switch step.Kind {
+	case coordinatorpb.SuspensionStep_KIND_COORDINATE:
+		handler.coordinateSuspension(local)
 	case coordinatorpb.SuspensionStep_KIND_SUSPEND:
 		// The leader chooses the ID, so a duplicate of this request cannot renew an expired suspension.
 		id := options.Random.Uint64()

@@ -38,7 +38,7 @@ func TestReadThatSuspendsCommitsHasTheEarlierPutIfItHasTheLaterOne(t *testing.T)
 						case request.GetCheckUnchanged() != nil:
 							isChecking = true
 							return 20 * time.Millisecond, false
-						case request.GetSuspensionStep().GetKind() == coordinatorpb.SuspensionStep_KIND_SUSPEND:
+						case request.GetSuspensionStep().GetKind() == coordinatorpb.SuspensionStep_KIND_COORDINATE:
 							isSuspending = true
 							return 20 * time.Millisecond, false
 						case request.GetSuspensionStep().GetKind() == coordinatorpb.SuspensionStep_KIND_FENCE && to == secondLeader.id:

@@ -47,7 +47,7 @@ func (inspector *Inspector) ScanVersions(user string, id identity.ShardID, span 
 		}
 		done(page, failure)
 	}
-	inspectVersions(inspector, id, span, hlc.Timestamp(request.ReadTimestamp), admit, finish,
+	inspectVersions(inspector, env.TaskInspect, id, span, hlc.Timestamp(request.ReadTimestamp), admit, finish,
 		func(machine *shard.Machine) (*pb.ScanVersionsResponse, error) {
 			page, err := machine.ScanVersions(request, span)
 			if err != nil {
@@ -64,14 +64,14 @@ func (inspector *Inspector) ScanVersions(user string, id identity.ShardID, span 
 // HasVersion is Machine.HasVersion. done runs on the loop.
 func (inspector *Inspector) HasVersion(id identity.ShardID, key []byte, commit hlc.Timestamp, writeID tombstone.RequestID,
 	requiresID bool, done func(bool, *pb.Error)) {
-	inspectVersions(inspector, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done,
+	inspectVersions(inspector, env.TaskInspect, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done,
 		func(machine *shard.Machine) (bool, error) {
 			return machine.HasVersion(key, commit, writeID, requiresID)
 		})
 }
 
-// inspectVersions runs read on a worker, once span is readable at timestamp, unless admit then fails.
-func inspectVersions[Result any](inspector *Inspector, id identity.ShardID, span keyspan.Span, timestamp hlc.Timestamp,
+// inspectVersions runs read on a worker of class, once span is readable at timestamp, unless admit then fails.
+func inspectVersions[Result any](inspector *Inspector, class env.TaskClass, id identity.ShardID, span keyspan.Span, timestamp hlc.Timestamp,
 	admit func() *pb.Error, done func(Result, *pb.Error), read func(*shard.Machine) (Result, error),
 ) {
 	inspector.Replicas.WaitForTimestamp(id, span, timestamp, func(machine *shard.Machine, failure *pb.Error) {
@@ -86,7 +86,7 @@ func inspectVersions[Result any](inspector *Inspector, id identity.ShardID, span
 			done(none, failure)
 			return
 		}
-		inspector.Executor.Submit(env.TaskInspect, func() {
+		inspector.Executor.Submit(class, func() {
 			result, err := read(machine)
 			inspector.Loop.Post(func() {
 				if err != nil && !errors.As(err, &failure) {
@@ -101,6 +101,7 @@ func inspectVersions[Result any](inspector *Inspector, id identity.ShardID, span
 
 // HasChanges reports whether spans have a write above since, at the timestamp of a latest read or at through, whichever is
 // higher. The node must lead the shard. spans are sorted, disjoint and not empty. done runs on the loop.
+// It is part of latest reads, so it does not wait for other inspections.
 func (inspector *Inspector) HasChanges(id identity.ShardID, spans []keyspan.Span, since, through hlc.Timestamp,
 	done func(bool, *pb.Error)) {
 	hull := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}
@@ -109,8 +110,12 @@ func (inspector *Inspector) HasChanges(id identity.ShardID, spans []keyspan.Span
 			done(false, failure)
 			return
 		}
+		if through <= state.HighestTimestamp && state.HighestTimestamp <= since {
+			done(false, inspector.CheckShard(id))
+			return
+		}
 		readTimestamp := max(through, state.HighestTimestamp)
-		inspectVersions(inspector, id, hull, readTimestamp, func() *pb.Error { return nil }, done, func(machine *shard.Machine) (bool, error) {
+		inspectVersions(inspector, env.TaskRead, id, hull, readTimestamp, func() *pb.Error { return nil }, done, func(machine *shard.Machine) (bool, error) {
 			return machine.HasChanges(hull, spans, since, readTimestamp)
 		})
 	})
@@ -126,5 +131,5 @@ func (inspector *Inspector) ReadKeyHistories(id identity.ShardID, query shard.Hi
 		return histories, err
 	}
 	finish := func(histories []shard.KeyHistory, failure *pb.Error) { done(histories, threshold, failure) }
-	inspectVersions(inspector, id, shard.GetKeyHull(query.Keys), query.ReadTimestamp, func() *pb.Error { return nil }, finish, read)
+	inspectVersions(inspector, env.TaskInspect, id, shard.GetKeyHull(query.Keys), query.ReadTimestamp, func() *pb.Error { return nil }, finish, read)
 }
