@@ -45,6 +45,8 @@ type pollRound struct {
 	reports map[identity.NodeID]*storepb.VoterReport
 	// answered are the reports that have arrived since the voters were last asked.
 	answered []*storepb.VoterReport
+	// answerTimes has the poll's leaderWait at the end of the interval in which each report arrived.
+	answerTimes map[identity.NodeID]time.Duration
 	// leaderTimer is set once a quorum has the floor.
 	leaderTimer env.Timer
 }
@@ -155,7 +157,16 @@ func (poll *quorumPoll) waitForLeader(round *pollRound) {
 		if poll.leaderWait += leaderPollInterval; poll.finishIfDecided(round) {
 			return
 		}
-		answered, candidate := round.answered, round.selectCandidate()
+		if round.answerTimes == nil {
+			round.answerTimes = map[identity.NodeID]time.Duration{}
+		}
+		answered := round.answered
+		for _, report := range answered {
+			round.answerTimes[identity.ReplicaID(report.ReplicaId).GetNode()] = poll.leaderWait
+		}
+		// A voter stays a candidate while its next answer is under way. Otherwise each interval has another one, and they split the vote.
+		responseTime := (2 * poll.call.job.coordinator.options.Liveness.GetRoundTrip()).Truncate(leaderPollInterval)
+		candidate := round.selectCandidate(poll.leaderWait - responseTime)
 		round.answered = nil
 		for _, report := range answered {
 			var campaignTerm uint64
@@ -218,11 +229,11 @@ func (round *pollRound) getLeaderFloor() hlc.Timestamp {
 	return hlc.Timestamp(highest)
 }
 
-// selectCandidate returns the report of a responsive voter whose log can win an election, or nil.
+// selectCandidate returns the report of a voter that has answered since minAnswerTime and whose log can win an election, or nil.
 // Coordinators with the same reports select the same voter, so that they do not split the vote.
-func (round *pollRound) selectCandidate() (best *storepb.VoterReport) {
-	for _, report := range round.answered {
-		canWin := report.IsVoter && report.ShardId == round.route.Shard.Id &&
+func (round *pollRound) selectCandidate(minAnswerTime time.Duration) (best *storepb.VoterReport) {
+	for node, report := range round.reports {
+		canWin := round.answerTimes[node] >= minAnswerTime && report.IsVoter && report.ShardId == round.route.Shard.Id &&
 			round.hasQuorumOf(func(other *storepb.VoterReport) bool {
 				return other.Term <= report.Term && compareLogs(other, report) <= 0
 			})

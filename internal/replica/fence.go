@@ -144,6 +144,9 @@ func (replica *Replica) QueryLeaderFloor(campaignTerm uint64) {
 	}
 	// The timeout doubles with each term that has committed nothing, so that slow elections finish.
 	timeout := replica.election.scaleElectionTimeout(floorQueryTimeout, int(term-replica.getCommitTerm())-1)
+	if term == replica.getCommitTerm() { // An elected leader answers in one round trip, and the cutoff still needs the time for an election.
+		timeout = max(floorQueryTimeout, (timeout-floorQueryTimeout)/2)
+	}
 	if term == campaignTerm && now-fence.queryTime >= timeout {
 		replica.host.stats.Campaigns++
 		replica.raft.ForceElection(term + 1)

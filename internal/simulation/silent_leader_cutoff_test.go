@@ -8,6 +8,8 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // Loads compare a cutoff with origins that no shard has logged, and take one as their as-of time.
@@ -32,4 +34,22 @@ func TestCutoffOfAShardWithASilentLeaderIsCurrent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The nodes have round trips of 20 ms.
+func TestSilentLeaderOfAnIdleShardIsReplacedWithinTheCutoffTimeout(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.world.AddInterceptor(func(_, _ identity.NodeID, _ transport.Channel, _ []byte) (time.Duration, bool) {
+			return 10 * time.Millisecond, false
+		})
+		for round := range 8 {
+			scenario.putKey(1, 1)
+			scenario.runFor(3 * time.Second)
+			voters := scenario.listVoters()
+			voters[0].process.Pause()
+			response := scenario.serveOnGateway(voters[1+round%4], newCutoffRequest())
+			voters[0].process.Resume()
+			require.Nil(scenario.t, response.Error)
+		}
+	})
 }
