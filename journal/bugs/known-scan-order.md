@@ -91,7 +91,7 @@ Five processes on one machine did not show the bug before the fix, in over 30,00
 - If its keys have changed, it takes three more rounds, and an empty entry on each shard that is below its timestamp.
 - During two of those rounds, all writes of those shards wait, and during one their latest reads. One slow leader therefore slows the others, by up to 2 s for each attempt.
   With 100 ms of delay to one leader, the longest simulated put took 203 ms instead of 21. Without a delay it took 20 to 27 ms, against 19 to 21 without reads. Both predate the last rule above.
-- A gateway that stops between the rounds delays them until the timeout, which is about 50 ms for a first attempt.
+- A leader that runs the rounds and stops between them delays them until the timeout, which is about 50 ms for a first attempt.
 
 These are medians in ms, from three alternating runs of 3 s, of five processes on three shared cores. One caller puts a key on each of two shards in turn, one scans both, and one gets both.
 The machine's load changed between the runs, so the ratio to the put says more than the times.
@@ -105,3 +105,6 @@ The machine's load changed between the runs, so the ratio to the put says more t
 | | Put | 0.6, 1.2, 0.6 | 0.6, 0.9, 0.6 |
 
 No read failed. The throughput at `peak` was not measured.
+
+These figures predate the fixes of three regressions: [a slow gateway](slow-gateway-stalls-healthy-shards.md), which also has the cost of wide scans,
+[rolling upgrades](upgrade-sends-unknown-suspension.md) and [inspections](wait-behind-usage-and-verify.md).

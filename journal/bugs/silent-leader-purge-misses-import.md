@@ -18,4 +18,4 @@ Never lowering it was rejected by argument: every pause of 83 ms would then depo
 **Test:** `TestCutoffOfAShardWithASilentLeaderIsCurrent` in `internal/simulation`. The reproduction left out all 100 rows.
 
 **Cost:** A purge of an idle shard whose leader is silent waits for an election, which begins after a third of the timeout, instead of for 20 ms. If that is too
-slow, it fails with `CUTOFF_TIMEOUT`. The reproduction's purge committed about 0.1 s after its cutoff.
+slow, it fails with `CUTOFF_TIMEOUT`, [as it first did](idle-shard-cutoff-timeout.md) with round trips of 20 ms. The reproduction's purge committed about 0.1 s after its cutoff.
