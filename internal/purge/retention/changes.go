@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/clockhistory"
 	"github.com/wilvane/tidemark/internal/purge/limit"
 	"github.com/wilvane/tidemark/internal/purge/seal"
@@ -50,8 +51,9 @@ func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionR
 		done(nil, refusal)
 		return
 	}
+	spans := service.Coordinator.SkipLostSpans(request.Span) // The first of them has the home shard.
 	change := &pb.SealChange{
-		Span: request.Span, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
+		Span: &pb.Span{Start: spans[0].GetStart(), End: spans[len(spans)-1].GetEnd()}, IsRemoval: call.IsRemoval, Fence: request.Fence.Token,
 		Retention: &pb.RetentionChange{Span: request.Span, KeepNanoseconds: uint64(call.Keep)},
 	}
 	if request.IsDryRun {
@@ -96,10 +98,45 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 			if request.AllowLarge {
 				done(response, nil)
 			} else {
-				service.Limits.CheckLimits([]*pb.Span{request.Span}, cutoff, func(failure *pb.Error) { done(response, failure) })
+				service.checkLimits(request.Span, cutoff, func(failure *pb.Error) { done(response, failure) })
 			}
 		}
 	})
+}
+
+// checkLimits applies the limits of a purge to the keys of span that no inner policy governs. Before version.InnerPolicyFences
+// it measures all of span, because an inner policy could be removed before the change commits.
+func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	parts := service.Coordinator.SkipLostSpans(span)
+	if service.CheckGate(version.InnerPolicyFences, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "limits without inner policies") != nil {
+		service.Limits.CheckLimits(parts, cutoff, done)
+		return
+	}
+	var policySpans []keyspan.Span
+	var addPage func([]*pb.RetentionPolicy, *coordinator.RetentionCursor, *pb.Error)
+	addPage = func(policies []*pb.RetentionPolicy, next *coordinator.RetentionCursor, failure *pb.Error) {
+		for _, policy := range policies {
+			policySpans = append(policySpans, policy.Span.GetKeySpan())
+		}
+		if next == nil && failure == nil && len(parts) > 1 {
+			parts = parts[1:]
+			next = &coordinator.RetentionCursor{Span: parts[0].GetKeySpan()}
+		}
+		if next != nil {
+			service.Coordinator.ListRetention(*next, addPage)
+			return
+		}
+		var governed []*pb.Span
+		for _, part := range span.GetKeySpan().SubtractInnerSpans(policySpans) {
+			governed = append(governed, pb.NewSpan(part))
+		}
+		if failure != nil || len(governed) == 0 {
+			done(failure)
+			return
+		}
+		service.Limits.CheckLimits(service.Coordinator.SkipLostSpans(governed...), cutoff, done)
+	}
+	service.Coordinator.ListRetention(coordinator.RetentionCursor{Span: parts[0].GetKeySpan()}, addPage)
 }
 
 // subtractAge returns the timestamp that is age old at now, or the lowest valid cutoff.
