@@ -631,3 +631,7 @@
 | [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
 | [After a promotion, merge or snapshot, a first scan can precede the index of a very large span](large-span-outruns-index.md) | open |
 | [`retention set` removed rows that its preview had not shown](retention-confirmation-outdated.md) | fixed |
+| [With round trips of 20 ms, a paused leader made purges of idle shards time out](idle-shard-cutoff-timeout.md) | fixed |
+| [Reads through one slow node stalled the writes of healthy shards](slow-gateway-stalls-healthy-shards.md) | fixed |
+| [During a rolling upgrade, a restarted node's latest reads hung for 10 s and failed](upgrade-sends-unknown-suspension.md) | fixed |
+| [Latest reads of several shards waited behind usage estimates and `verify`](wait-behind-usage-and-verify.md) | fixed |
