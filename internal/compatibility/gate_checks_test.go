@@ -55,7 +55,7 @@ func (upgrade *rollingUpgrade) checkUndoDryRun(isEnabled bool) error {
 		return errors.Join(errors.New("expected a refusal of the dry run"), err)
 	}
 	receipt, err := upgrade.Client.GetPurge(upgrade.Context, written.PurgeID)
-	if err == nil && receipt.State == pb.PurgeState_PURGE_STATE_UNDONE {
+	if err == nil && receipt.GetState() == pb.PurgeState_PURGE_STATE_UNDONE {
 		return fmt.Errorf("the dry run has marked the purge %s undone", written.PurgeID)
 	}
 	return err

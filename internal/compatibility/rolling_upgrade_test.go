@@ -22,7 +22,7 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-// gateChecks has a check for each gate that docs/compatibility.md does not exempt. It runs under load, after each step of the upgrade, and fails
+// gateChecks has a check for each gate that shows outside a node. It runs under load, after each step of the upgrade, and fails
 // unless the gated behavior is present exactly if isEnabled.
 var gateChecks = []struct {
 	gate  version.Gate
