@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // startThreeShardsWithOneTable returns shards that meet at the keys 3 and 6. Only the middle one has a table.
@@ -64,7 +67,40 @@ func TestRecoveryIsFinishedAfterALostShardStrandsAPreparedPolicyChange(t *testin
 			scenario.recoverWithoutMiddleShard(gateway)
 			scenario.runFor(10 * time.Second)
 			require.Empty(t, gateway.node.Store.FindReplica(lastID).GetState().Prepared)
-			scenario.requirePolicyAfterFinish(gateway, startKey)
+			scenario.requirePolicyAfterFinish(gateway, 1)
 		})
 	}
+}
+
+func TestNewPolicyCannotOverlapAnotherInsideALostShard(t *testing.T) {
+	scenario, gateway := startThreeShardsWithOneTable(t)
+	scenario.setRetention(1, 5, time.Hour)
+	scenario.checkpointAllShards()
+	scenario.recoverWithoutMiddleShard(gateway)
+	for _, startKey := range []int{3, 4} {
+		failure := scenario.tryRetentionChange(&retentionChange{span: makeKeySpan(startKey, 9).GetKeySpan(), keep: time.Hour})
+		require.Contains(t, failure.GetMessage(), "a recovery has lost")
+	}
+	require.Nil(t, scenario.tryRetentionChange(&retentionChange{span: makeKeySpan(1, 5).GetKeySpan(), keep: 2 * time.Hour}))
+}
+
+// The home shard of a batch is lost while its other part is prepared.
+func TestIntactShardIsReadableAfterTheHomeShardOfItsPreparedWriteIsLost(t *testing.T) {
+	scenario, gateway := startThreeShardsWithOneTable(t)
+	lastID, homeID := gateway.node.Routes.Find(makeKey(7)).Shard.GetShardID(), gateway.node.Routes.Find(makeKey(4)).Shard.GetShardID()
+	scenario.transferLeader(homeID, scenario.machines[0])
+	scenario.transferLeader(lastID, scenario.machines[1])
+	scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+		return scenario.successor.plan == nil && (request.Command.GetOrder() != nil || request.Command.GetResolve() != nil)
+	})
+	write := scenario.makePut(4)
+	write.Mutations = append(write.Mutations, scenario.makePut(7).Mutations...)
+	_ = scenario.tryWrite(write)
+	scenario.checkpointAllShards()
+	require.Len(t, gateway.node.Store.FindReplica(lastID).GetCheckpointState().Prepared, 1)
+	scenario.recoverWithoutMiddleShard(gateway)
+	scenario.runFor(10 * time.Second)
+	scenario.servePut(gateway, 8)
+	response := scenario.serveOnGateway(gateway, &pb.Request{Scan: &pb.ScanRequest{Span: makeKeySpan(6, 9)}})
+	assert.Nil(knownbug.ExpectFailure(t, "lost-shard-blocks-intact-export"), response.Error)
 }

@@ -86,6 +86,9 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 		switch {
 		case failure != nil:
 			done(nil, failure)
+		case !change.IsRemoval && !response.HasPolicy && !change.Span.GetKeySpan().Equal(request.Span.GetKeySpan()):
+			// Every policy that partly overlaps the span has its first or its last key, and only a lost shard may know of it.
+			done(nil, pb.NewInvalidError("the span of a new policy may not begin or end in a shard that a recovery has lost"))
 		case request.IfPolicyId != "" && request.IfPolicyId != effect.PolicyId:
 			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the span has the policy %q, expected %q", effect.PolicyId, request.IfPolicyId))
 		case !effect.IsShortening:
