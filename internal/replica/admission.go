@@ -15,7 +15,6 @@ import (
 type deferredProposal struct {
 	proposal
 	command   *shardpb.Command
-	user      string
 	guard     Guard
 	byteCount int
 }
@@ -52,7 +51,7 @@ func (proposer *proposer) resumeProposals() {
 		}
 		replica.host.proposalBytes -= deferred.byteCount
 		if deferred.write != nil {
-			replica.WriteGuarded(deferred.write, deferred.user, deferred.guard, deferred.respond)
+			replica.WriteGuarded(deferred.write, deferred.guard, deferred.respond)
 		} else {
 			replica.Propose(deferred.command, deferred.done)
 		}

@@ -211,7 +211,7 @@ func (proposer *proposer) releaseQueuedWrites() {
 		write.isReleased, write.attempts = true, nil
 		for _, attempt := range attempts {
 			replica.host.proposalBytes -= attempt.byteCount
-			replica.WriteGuarded(attempt.write, attempt.user, attempt.guard, attempt.respond)
+			replica.WriteGuarded(attempt.write, attempt.guard, attempt.respond)
 		}
 		if !write.isRunning { // It was refused or deferred, or one entry applies it before those of its successors.
 			ready = queue.detachWrite(write, ready)

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -19,6 +22,9 @@ const (
 	ordinaryReserveFactor = 4
 	// Each user's reserve of seals and policies is MemoryLimits.SealBytes divided by ruleReserveDivisor.
 	ruleReserveDivisor = 64
+	// minRequestLifetime is how long even a shard that exceeds MemoryLimits.ResultBytes keeps a result.
+	// It is the default timeout of the clients' calls.
+	minRequestLifetime = 30 * time.Second
 )
 
 // MemoryLimits bound the input that a leader logs and that no replica can evict. Zero means no limit.
@@ -33,14 +39,12 @@ type MemoryLimits struct {
 	MaxTombstoneBytes int64
 	// SealBytes is the memory of the shard's seals and retention policies from which only the users' reserves remain.
 	SealBytes int64
-	// ResultBytes is the memory of the shard's stored results from which the leader refuses writes that add to them.
+	// ResultBytes is the memory of the shard's stored results from which they are evicted early.
 	ResultBytes int64
 }
 
 // SetMemoryLimits replaces the replica's limits.
-func (replica *Replica) SetMemoryLimits(limits MemoryLimits) {
-	replica.memoryLimits, replica.resultUsage = limits, resultUsage{}
-}
+func (replica *Replica) SetMemoryLimits(limits MemoryLimits) { replica.memoryLimits = limits }
 
 // EstimateLargePurgeBytes returns the memory of the tombstones of those spans that overlap region, or zero if they are few.
 func EstimateLargePurgeBytes(spans []*pb.Span, region keyspan.Span) int64 {
@@ -163,4 +167,24 @@ func (replica *Replica) admitTombstones(request *pb.WriteRequest) (charges *purg
 	return nil, 0, pb.NewInvalidError("the write has %d range deletes, above the limit of %d that applies while %s, "+
 		"and this user's large purges %d bytes of them; merge the spans, or send fewer in each write",
 		len(request.RangeDeletes), maxSmallSpanCount, usage, userBytes)
+}
+
+// ExceedsResultMemory reports whether the next AdvanceGC of this leader evicts results early.
+func (replica *Replica) ExceedsResultMemory() bool {
+	limit := replica.memoryLimits.ResultBytes
+	return limit > 0 && replica.machine.GetResultStats().MemoryBytes > limit
+}
+
+// getEvictionBound returns the ID timestamp below which the leader evicts results. A retry of such a write gets REQUEST_EXPIRED.
+// A shard that exceeds its limit shortens the period that its results cover by the same ratio, and by an eighth for further writes.
+func (replica *Replica) getEvictionBound() hlc.Timestamp {
+	expiryBound, _ := replica.getRequestWindow()
+	if !replica.ExceedsResultMemory() {
+		return expiryBound
+	}
+	now := expiryBound.Add(shard.RequestLifetime)
+	period := now - min(max(replica.machine.GetOldestRequestTimestamp(), expiryBound), now)
+	limitBytes := replica.memoryLimits.ResultBytes
+	keptFraction := float64(limitBytes) / float64(max(replica.machine.GetResultStats().MemoryBytes, limitBytes)) * 7 / 8
+	return now.Add(-max(time.Duration(float64(period)*keptFraction), minRequestLifetime))
 }

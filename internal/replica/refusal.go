@@ -14,9 +14,7 @@ const maxCrossShardCount = 1024
 
 // candidate is what a leader is asked to log: a client's write or an internal command.
 type candidate struct {
-	write *pb.WriteRequest
-	// user has sent write.
-	user    string
+	write   *pb.WriteRequest
 	command *shardpb.Command
 	// load is that of command, if its rows are to be checked.
 	load *shardpb.Load
@@ -146,10 +144,7 @@ func (proposer *proposer) checkMerge(next candidate) *pb.Error {
 
 func (proposer *proposer) checkRequestID(next candidate) *pb.Error {
 	if next.write != nil {
-		if failure := proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp())); failure != nil {
-			return failure
-		}
-		return proposer.replica.checkResultMemory(next.write, next.user)
+		return proposer.replica.checkRequestTimestamp(hlc.Timestamp(next.write.Id.GetTimestamp()))
 	}
 	return proposer.replica.checkPreparedID(next.command.GetPrepare())
 }

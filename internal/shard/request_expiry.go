@@ -110,6 +110,24 @@ func (machine *Machine) IsRequestExpired(id tombstone.RequestID) bool {
 	return machine.results.isExpired(id)
 }
 
+// GetOldestRequestTimestamp returns about the lowest ID timestamp of a stored result, or MaxTimestamp. It visits each active client.
+func (machine *Machine) GetOldestRequestTimestamp() hlc.Timestamp {
+	table, oldest := &machine.results, hlc.MaxTimestamp
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for slot := range table.sealed.listSlots {
+		oldest = min(oldest, slot.lowestRequestTimestamp)
+	}
+	for _, client := range table.clients.listClients {
+		oldest = min(oldest, client.highestRequestTimestamp)
+		for result := range client.results.listResults {
+			oldest = min(oldest, result.requestTimestamp)
+			break
+		}
+	}
+	return oldest
+}
+
 // GetRequestThreshold returns the timestamp below which the shard refuses every request ID.
 func (machine *Machine) GetRequestThreshold() hlc.Timestamp {
 	machine.results.mutex.Lock()

@@ -12,8 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/retention"
-	"github.com/wilvane/tidemark/internal/security"
-	"github.com/wilvane/tidemark/internal/shard"
 )
 
 func TestSizeLimitOfAPolicyIgnoresTheRowsOfAnInnerPolicy(t *testing.T) {
@@ -107,41 +105,4 @@ func TestOneUsersPoliciesDelayNoOtherUsersRetention(t *testing.T) {
 	}
 	require.True(t, removesNeighborsRow(1))
 	assert.True(t, removesNeighborsRow(50), "a row under a policy of 1 s remains after 60 s")
-}
-
-func TestSingleUseClientsOfOneUserBlockNoOtherUser(t *testing.T) {
-	t.Parallel()
-	const budgetBytes = 64 << 10
-	scenario := startScenario(t, 1, func(parameters *parameters) {
-		parameters.budgets.ResultBytes, parameters.budgets.TombstoneBytes = budgetBytes, budgetBytes
-	})
-	for _, name := range []string{"acme", "beta"} {
-		require.Nil(t, scenario.runOnGate(scenario.machines[0], (&user{name: name}).grantRole))
-	}
-	require.Nil(t, scenario.runOnGate(scenario.machines[0], (*access.Gate).WaitForRoles))
-	clientID := uint64(1000)
-	sendWrite := func(user string, gateway *machine, isDelete bool) *pb.Error {
-		clientID++
-		request := scenario.makePutOfNewClient(clientID)
-		request.Principal, request.Write.Mutations[0].Delete = user, isDelete
-		return scenario.serveOnGateway(gateway, request).Error
-	}
-	fillBudget := func(isDelete bool) {
-		var failure *pb.Error
-		for failure == nil && clientID < 10000 {
-			failure = sendWrite("acme", scenario.machines[0], isDelete)
-		}
-		require.ErrorContains(t, failure, "keeps for retries")
-	}
-	for range 2 { // The second round needs new reserves.
-		for _, isDelete := range []bool{false, true} {
-			fillBudget(isDelete)
-			for _, gateway := range scenario.listVoters() {
-				require.Nil(t, sendWrite("beta", gateway, false))
-				require.Nil(t, sendWrite(security.AdminUser, gateway, false))
-			}
-		}
-		require.Less(t, scenario.listVoters()[0].node.Store.GetStats().ResultBytes, int64(2*budgetBytes))
-		scenario.runFor(shard.RequestLifetime + time.Minute)
-	}
 }

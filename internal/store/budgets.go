@@ -34,7 +34,7 @@ type Budgets struct {
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
 	TombstoneBytes int64
-	// From MaxTombstoneBytes it refuses all purges, from SealBytes new seals, and from ResultBytes writes that add stored results.
+	// From MaxTombstoneBytes it refuses all purges, from SealBytes new seals, and from ResultBytes it evicts the results of writes early.
 	MaxTombstoneBytes, SealBytes, ResultBytes int64
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64

@@ -89,7 +89,7 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	case request.Write != nil && !store.Timestamps.IsAfterTimestampAllowed(target, hlc.Timestamp(request.Write.AfterTimestamp)):
 		store.serveAfterPoll(id, "after_timestamp", hlc.Timestamp(request.Write.AfterTimestamp), request, guard, respond)
 	case request.Write != nil:
-		target.WriteGuarded(request.Write, request.Principal, guard, respond)
+		target.WriteGuarded(request.Write, guard, respond)
 	case request.Get != nil:
 		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respondToRead)
 	case request.MultiGet != nil && local.span.ContainsSpan(shard.GetKeyHull(request.MultiGet.Keys)):

@@ -78,25 +78,22 @@ func TestResultsOfSingleUseClientsStayWithinTheirBudget(t *testing.T) {
 	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
 	leader := cluster.waitForLeader()
 	var requests []*pb.Request
-	var commitTimestamps []uint64
-	for second := range secondCount {
-		for index := range writesPerSecond {
+	for range secondCount {
+		for range writesPerSecond {
 			request := cluster.makePut("a", "value")
-			request.Write.Id.ClientId = uint64(1000 + second*writesPerSecond + index)
-			if response := cluster.sendRequest(leader, request, 5*time.Second); response.Error == nil {
-				requests, commitTimestamps = append(requests, request), append(commitTimestamps, response.Write.CommitTimestamp)
-			} else {
-				require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, response.Error.Code)
-				require.GreaterOrEqual(t, second, 60, "the results of 60 s fit in the budget")
-			}
+			request.Write.Id.ClientId = uint64(1000 + len(requests))
+			require.Nil(t, cluster.sendRequest(leader, request, 5*time.Second).Error)
+			requests = append(requests, request)
 		}
 		cluster.world.RunFor(time.Second)
-		require.Less(t, leader.store.GetStats().ResultBytes, int64(memoryBytes*3/10))
+		require.Less(t, leader.store.GetStats().ResultBytes, int64(memoryBytes/4))
+		earlier := requests[max(len(requests)-60*writesPerSecond, 0)]
+		require.Nil(t, cluster.sendRequest(leader, earlier, time.Second).Error, "the results of 60 s fit in the budget")
 	}
-	require.Less(t, len(requests), secondCount*writesPerSecond)
-	for index, request := range requests {
-		require.Equal(t, commitTimestamps[index], cluster.sendRequest(leader, request, time.Second).Write.GetCommitTimestamp())
-	}
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, cluster.sendRequest(leader, requests[0], time.Second).Error.GetCode())
+	latest, retry := cluster.put("a", "other"), cluster.sendRequest(leader, requests[len(requests)-10*writesPerSecond], time.Second)
+	require.Nil(t, retry.Error)
+	require.Less(t, retry.Write.CommitTimestamp, latest, "a recent write keeps its result")
 }
 
 // removeTombstoneBudget lets a test of full disks write more tombstones than its nodes' small memory admits, until they restart.

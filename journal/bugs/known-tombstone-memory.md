@@ -17,13 +17,13 @@ callers retry for hours, and each retry of a cross-shard purge would block the r
 
 The first reproduction sends no cutoff, so today's API refuses all of its purges, with or without this fix. The rerun added one.
 
-**Second fix:** Splitting the refused purges into purges of 16 spans again took the nodes above 600 MiB. Those now use reserves too, and seals have a budget.
-[The decision](../state-memory-limits.md) has the options and the measurement.
+**Second fix:** Splitting the refused purges into purges of 16 spans again took the nodes above 600 MiB. Those now use reserves too, seals have a budget, and
+results are evicted early. [The decision](../state-memory-limits.md) has the options and the measurement.
 
-**Third fix:** The results of the last 30 s had no bound, nor had those whose IDs are ahead of the clocks. A leader now
-[refuses the writes](result-evicted-before-retry.md) that would add results above their budget, whatever their age.
+**Failed attempt:** Refusing the writes that add results bounded the results of any age, but [blocked purges](results-block-purges.md), and was undone.
 
-**What is left:** The purges and writes that are in flight when a limit is reached pass it. A follower with less `--memory` than its leader has no say.
+**What is left:** The results of the last 30 s have no bound, nor have those whose IDs are ahead of the clocks. The purges that are in flight when a limit is reached pass it.
+A follower with less `--memory` than its leader has no say.
 
 **Tests:** `tombstone_limit_test.go` and `state_memory_test.go` in `internal/store`, and `state_memory_test.go` in `internal/simulation`.
-`TestRecentResultsStayWithinTheirBudget` there covers the results, and the expected failure `TestFollowerWithLessMemoryStaysWithinItsTombstoneBudget` in `internal/store` shows the follower.
+The expected failure `TestRecentResultsStayWithinTheirBudget` there shows the results of the last 30 s, and `TestFollowerWithLessMemoryStaysWithinItsTombstoneBudget` in `internal/store` shows the follower.

@@ -1,18 +1,18 @@
 # Other clients' writes evict a result before its retry
 
-State: fixed
+State: open
 
 **Found by:** the project's own review; the journal admitted it, and a model tester of earlier leads showed it on real processes.
 
 **How it showed:** On a node of 64 MiB, up to 400,000 writes with other client IDs followed one write. After 35 s its retry got `REQUEST_EXPIRED`
 instead of the first result. It was not applied twice.
 
-**Cause:** A shard whose results exceeded their budget evicted those older than 30 s, although a retry is promised its result for 10 minutes.
-Only that eviction gives the message with which an audit once failed its `recovery` promise, unless clocks were ahead or the cluster was restored.
+**Cause:** A shard whose results exceed their budget [evicts those older than 30 s](../state-memory-limits.md), although a retry is promised its
+result for 10 minutes. By reading, splits followed by a restart reach the budget with far fewer client IDs, because each part then has a copy of its parent's results.
 
-**Fix:** The early eviction is deleted. Above the budget, a leader [refuses the writes that add results](../state-memory-limits.md#results) as `OVERLOADED`.
+**Failed attempt:** A leader above the budget [refused the writes that add results](../state-memory-limits.md#the-refusal-that-was-undone). That [stopped other users](results-block-other-users.md),
+and after a split and a restart [every purge](results-block-purges.md), for up to 10 minutes. It was undone before its release, because that outage is worse than an unknown outcome.
 
-**Tests:** `result_memory_test.go` in `internal/simulation`, and `TestResultsOfSingleUseClientsStayWithinTheirBudget` in `internal/store`.
+**Fix:** None. Moving results to disk is untried.
 
-**Cost:** Availability. Once single-use client IDs have filled the budget, the shard refuses the puts of all new clients, with TLS [only beyond their user's reserve](results-block-other-users.md), until results expire, which takes up to 10 minutes.
-Known clients and deletes continue. Results may take 1.5 times their budget, and the reserves more.
+**Test:** The expected failure `TestRetryGetsItsFirstResultAfterWritesOfOtherClients` in `internal/simulation`.

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause:** The leader refused by the shard's total alone, and did not know who had sent a write.
 
-**Fix:** A write that the total refuses draws on its user's reserve: a quarter of what remains of twice the limit, or a 32nd of the limit, in 10 minutes.
-The accounts are in the leader's memory. A client with over 256 results has no reserve, because it can free them.
+**Failed attempt:** A write that the total refused drew on a reserve of its user. Without TLS there was none, and results still [blocked purges](results-block-purges.md).
 
-**Test:** `TestSingleUseClientsOfOneUserBlockNoOtherUser` in `internal/simulation`.
+**Fix:** The refusal and the reserves are undone, so results refuse no write.
 
-**Cost:** Memory. By calculation, one user's puts stop at up to 1.4 times the limit instead of 1.25. Beyond twice the limit, each user can add a 32nd of it for each leader and period.
-Without TLS there is one user, and no reserve.
+**Test:** `TestResultsOfSingleUseClientsBlockNoWrite` in `internal/simulation`.
+
+**Cost:** [The eviction of results](result-evicted-before-retry.md) is open again, and one user's client IDs can evict the results of others.

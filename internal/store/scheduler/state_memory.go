@@ -12,7 +12,7 @@ import (
 // maxUnpublishedStateBytes bounds the deduplication results and tombstones that a replica's next checkpoint or split writes anew.
 const maxUnpublishedStateBytes = 4 << 20
 
-// evictionInterval separates the additional evictions of one shard's expired results.
+// evictionInterval separates the early evictions of one shard's results.
 const evictionInterval = 5 * time.Second
 
 // userShareDivisor gives the part of a shard's equal share of the tombstone budget that each user can always take.
@@ -65,8 +65,7 @@ func (scheduler *Scheduler) getResultBudget() int64 {
 	return max(scheduler.Budgets.ResultBytes, scheduler.Budgets.TombstoneBytes*7/8-scheduler.sweep.totals.tombstoneBytes)
 }
 
-// evictResults makes a leader whose stored results exceed their limit evict the expired ones and seal the others,
-// without a step of the GC threshold.
+// evictResults makes a leader whose stored results exceed their limit evict them, without a step of the GC threshold.
 func (scheduler *Scheduler) evictResults(local Shard, now time.Duration) {
 	isNodeAboveBudget := scheduler.sweep.totals.resultBytes > scheduler.getResultBudget()
 	if leader := local.Replica; isNodeAboveBudget && now >= local.nextEvictionTime && leader.ExceedsResultMemory() {
