@@ -160,9 +160,6 @@ func (handler *shardHandler) serveRequest() {
 	handler.trace = stagetrace.Trace{ArrivalTime: options.Loop.GetCycleTime(), IsForwarded: true}
 	options.Store.GetStages().ServeRequest(&handler.trace, request, func() {
 		if user != "" {
-			if request.Write != nil { // The leader charges the result to the user.
-				request = &pb.Request{Direct: true, Write: request.Write, Principal: user}
-			}
 			handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
 		} else {
 			options.Store.Serve(request, respond)
