@@ -76,6 +76,20 @@ func (service *Service) updateChangeWriter() {
 	}
 }
 
+// getChangeProgress returns the timestamp through which the node knows that change files have all keys of span,
+// or hlc.MaxTimestamp if the cluster will write none.
+func (service *Service) getChangeProgress(span keyspan.Span) hlc.Timestamp {
+	progress, status := hlc.MaxTimestamp, service.attachment.GetStatus()
+	if writer := service.changeWriter; writer != nil {
+		for _, part := range writer.progress.listParts(span) {
+			progress = min(progress, part.Timestamp)
+		}
+	} else if status.GetRepository().GetSchedule().GetEverySeconds() != 0 && !status.IsFenced {
+		return 0 // The writer starts after a take-over or a restore.
+	}
+	return progress
+}
+
 // addCoverage continues the oldest period of all keys that the history still reaches. After a power loss, each node would
 // otherwise read the recent files of every other one.
 func (writer *changeWriter) addCoverage(described *pb.Repository) {

@@ -144,6 +144,7 @@ func New(options Options) *Service {
 	writeFailureMethod.Handle(options.Endpoint, service.handleWriteFailure)
 	watchSetting(service, attachmentSetting, &service.attachment)
 	watchSetting(service, restoreSetting, &service.restore)
+	service.Store.Scheduler.SetBackupProgressSource(service.getChangeProgress)
 	return service
 }
 

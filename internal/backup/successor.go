@@ -46,13 +46,33 @@ func ReportRepository(ctx context.Context, openStore func(context.Context, strin
 	if successorID := findSuccessor(ledger.State.Catalog, request.ClusterId); successorID != 0 {
 		return &recovery.Report{BackupError: fmt.Sprintf("%s: cluster %d has already succeeded this one; empty these nodes, and join that", url, successorID)}
 	}
-	report := &recovery.Report{BackupTimestamp: uint64(ledger.GetHighestTimestamp())}
+	report := &recovery.Report{BackupTimestamp: getOwnTimestamp(ledger, request.ClusterId, attachment.GetStatus().GetRepository().GetWriterClusterId())}
 	if attachment.AppendSequence != 0 { // The cluster has version.BackupTakeOvers.
 		report.BackupReference = shardpb.MustMarshal(&backuppb.Attachment{
 			RepositoryId: attachment.RepositoryId, AppendSequence: attachment.AppendSequence, Status: &pb.BackupStatus{Repository: &pb.Repository{Url: url}},
 		})
 	}
 	return report
+}
+
+// getOwnTimestamp returns the highest timestamp of ledger. If a restore has taken it over from one of writerIDs,
+// it omits what the later writers have added, which says nothing about the nodes of writerIDs.
+func getOwnTimestamp(ledger *repository.Ledger, writerIDs ...uint64) uint64 {
+	catalog := ledger.State.Catalog
+	index := slices.IndexFunc(catalog.TakeOvers, func(takeOver *backuppb.TakeOver) bool {
+		return takeOver.Restored != nil && slices.Contains(writerIDs, takeOver.PreviousWriterClusterId) &&
+			!slices.Contains(writerIDs, takeOver.WriterClusterId)
+	})
+	if index < 0 || slices.Contains(writerIDs, ledger.State.Summary.WriterClusterId) {
+		return uint64(ledger.GetHighestTimestamp())
+	}
+	timestamp := catalog.TakeOvers[index].PreviousEndTimestamp
+	for _, run := range catalog.Runs {
+		if slices.Contains(writerIDs, repository.Stream(run.Stream).GetWriterID()) {
+			timestamp = max(timestamp, run.EndTimestamp)
+		}
+	}
+	return timestamp
 }
 
 // listPlansSince returns the recoveries that have led from the cluster writerID to this one.
@@ -103,6 +123,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		return err
 	}
 	var marks []*backuppb.PurgeMark
+	recovered := task.describeRecoveries(ledger, plans)
 	start := plans[0].StartTimestamp
 	return task.takeOver(&source{Ledger: ledger, url: url}, func(segment *backuppb.Segment, record *backuppb.TakeOver, added []*backuppb.LedgerReceipt) error {
 		added, recent = append(recent, added...), nil
@@ -121,7 +142,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		segment.Marks, segment.Summary.LedgerTimestamp, record.PreviousEndTimestamp = marks, min(segment.Summary.LedgerTimestamp, start-1), start-1
 		segment.Summary.HighestTimestamp = uint64(ledger.GetHighestTimestamp())
 		if version.SuccessorChanges.IsEnabled(task.Directory.GetClusterVersion()) {
-			record.Recovered = describeRecoveries(plans)
+			record.Recovered = recovered
 		}
 		return runInOrder(func() error { return task.storeMarks(convertMarks(slices.Concat(ledger.State.Marks, marks))) },
 			func() error { return task.storeMissingReceipts(added) })
@@ -129,7 +150,17 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 }
 
 // describeRecoveries gives each key the timestamp through which all of plans have kept exactly its writes.
-func describeRecoveries(plans recovery.History) *backuppb.RecoveredState {
+//
+// A plan's resolved_through does not show that alone: a shard that has served on old disks has advanced it past the writes that
+// those lack. So it counts only through the time for which the recovered directory knows the backups. If that directory is older than
+// ledger, a log that continues beyond ledger may have served after a rollback of any length, and has no common timestamp.
+func (service *Service) describeRecoveries(ledger *repository.Ledger, plans recovery.History) *backuppb.RecoveredState {
+	status := service.attachment.GetStatus()
+	knownThrough := status.GetRepository().GetLedgerTimestamp()
+	for _, period := range status.GetRepository().GetPeriods() {
+		knownThrough = max(knownThrough, period.EndTimestamp)
+	}
+	isDirectoryOld := service.mayPrecedeLedger(ledger) || status.GetIsFenced()
 	builder := watermark.NewBuilder(hlc.MaxTimestamp)
 	for _, plan := range plans {
 		for _, shard := range plan.ListDataShards() {
@@ -138,7 +169,11 @@ func describeRecoveries(plans recovery.History) *backuppb.RecoveredState {
 	}
 	recovered := &backuppb.RecoveredState{StartTimestamp: plans.GetLastPlan().StartTimestamp}
 	for _, common := range divideByHolds(keyspan.Span{}, builder.BuildMap()) {
-		recovered.CommonSpans = append(recovered.CommonSpans, &pb.StaleSpan{Span: pb.NewSpan(common.Span), Timestamp: uint64(common.Timestamp)})
+		timestamp := min(uint64(common.Timestamp), knownThrough)
+		if isDirectoryOld && uint64(common.Timestamp) > ledger.State.Summary.LedgerTimestamp {
+			timestamp = 0
+		}
+		recovered.CommonSpans = append(recovered.CommonSpans, &pb.StaleSpan{Span: pb.NewSpan(common.Span), Timestamp: timestamp})
 	}
 	return recovered
 }

@@ -25,7 +25,12 @@ import (
 
 // startLongHistoryCluster returns a cluster whose ledger has few checkpoints.
 func startLongHistoryCluster(t *testing.T, seed uint64, files map[string][]byte, wallTime time.Time) *backupCluster {
-	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: seed, Log: getEventWriter()})}}
+	return startLongHistoryClusterWithOptions(t, Options{Seed: seed}, files, wallTime)
+}
+
+func startLongHistoryClusterWithOptions(t *testing.T, options Options, files map[string][]byte, wallTime time.Time) *backupCluster {
+	options.Log = getEventWriter()
+	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(options)}}
 	started.store = started.useRepository(files)
 	started.parameters = getScenarioParameters()
 	started.shardCount, started.historyDuration, started.erasureDeadline = 2, time.Minute, 67*time.Second
@@ -39,7 +44,12 @@ func startLongHistoryCluster(t *testing.T, seed uint64, files map[string][]byte,
 }
 
 func startLongHistorySource(t *testing.T) *backupCluster {
-	source := startLongHistoryCluster(t, 1, map[string][]byte{}, time.Time{})
+	return startLongHistorySourceAtVersion(t, 0)
+}
+
+// startLongHistorySourceAtVersion uses the latest cluster version if clusterVersion is zero.
+func startLongHistorySourceAtVersion(t *testing.T, clusterVersion uint32) *backupCluster {
+	source := startLongHistoryClusterWithOptions(t, Options{Seed: 1, ClusterVersion: clusterVersion}, map[string][]byte{}, time.Time{})
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 	source.waitForCoverage(source.putRow())
 	return source
@@ -171,6 +181,23 @@ func TestDefaultRestoreIsRefusedWhileASuccessorHasNoFile(t *testing.T) {
 	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
 	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
 	require.Equal(t, source.scanAllRows(), target.scanAllRows())
+}
+
+func TestDefaultRestoreIsRefusedWhileASuccessorAtClusterVersion4HasNoBase(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySourceAtVersion(t, 4)
+	source.failSuccessorFiles("bases/")
+	source.giveUp(func() {}, source.machines[:2], source.machines[2:])
+	expected := source.scanAllRows()
+	source.putKeys(5)
+	source.runFor(maxBackupLag)
+	require.True(t, slices.ContainsFunc(source.readRepository(source.store.Files).State.Catalog.Runs, func(run *backuppb.Run) bool {
+		return repository.Stream(run.Stream).GetWriterID() == source.successor.plan.SuccessorId
+	}), "the successor has no change file")
+	target := source.startNextCluster()
+	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
+	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+	require.Equal(t, expected, target.scanAllRows())
 }
 
 func TestHoldThatATakeOverHasShortenedReturnsWithALaterBase(t *testing.T) {

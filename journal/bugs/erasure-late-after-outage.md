@@ -10,7 +10,7 @@ State: partly fixed
   case in which [no protocol keeps both promises](clock-step-shortens-history.md#what-is-left). Erasing at once would let one start with wrong clocks
   destroy the whole history for good, whereas waiting costs a bounded delay that the receipt reports.
 - **Fix.** If one machine has not rebooted, its monotonic clock proves the outage. From cluster version 4, a new leader follows the part of the
-  overdue time that the [elapsed time](../clock-history.md) proves at once. After a power loss of all machines, the delay stays.
+  overdue time that the [elapsed time](../clock-history.md) proves at once, but [no further than the change files](stop-leaves-backup-gap.md). After a power loss of all machines, the delay stays.
 - **Two founders.** With one wrong clock of two, neither node can tell which is right, and waiting for agreement would make that one
   fault an outage. A shard can then be stamped ahead, and erasure waits for that time. This part was not repeated.
 - **Test.** `TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt`, and the expected failure

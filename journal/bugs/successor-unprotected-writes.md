@@ -9,12 +9,12 @@ State: fixed
 **Cause:** Change files continued a base of their own writer, or a recorded restore. A successor's rows are those of no single time of its predecessor.
 
 **Fix:** The plan has each data shard's `resolved_through`, through which both clusters have the same writes, and the take-over records it. The successor writes its changes from there, or from the end
-of the predecessor's coverage if that is earlier. A restore reads the predecessor's files only through that time. The history still reaches it after a long outage, because no threshold advances until `recover finish`.
+of the predecessor's coverage if that is earlier, [as far as the recovered directory knows it](restore-has-given-up-writes.md). A restore reads the predecessor's files only through that time. The history still reaches it after a long outage, because no threshold advances until `recover finish`.
 
 Two designs were rejected by argument. `kept_through` is too high: the predecessor may have committed a prepared write below it, or unfrozen the source of a merge. And a reader cannot
 infer the time from the start of the successor's first piece, because a writer that skips lost history starts anywhere.
 
-A span still needs its new base, and the default restore is refused until then, in three cases. The predecessor's files do not cover any common time. The history no longer reaches it, as after a
+A span still needs its new base, and the default restore is refused until then, in four cases. The shard may have served on old disks. The predecessor's files do not cover any common time. The history no longer reaches it, as after a
 `recover finish` before the first change files, or a refused cross-shard write in an old log. Or the cluster version is below 5.
 
 **Test:** `TestChangeFilesCoverASuccessorThatHasNoBase`, `TestRestoreOfASuccessorLacksTheWritesThatItHasGivenUp` and `TestChangeFilesCoverTwoSuccessorsThatHaveNoBase` in `internal/simulation`, and

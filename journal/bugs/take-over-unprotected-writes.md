@@ -14,10 +14,11 @@ to the previous writer's newest time.
 the new writer's first base: a part reads the old base, the old changes through the restored time, the purges since, and the new changes. This nests for
 further take-overs. Each timestamp belongs to one writer, and a default time must belong to the last that has served.
 
-Making the command wait for the first bases was rejected: the cluster serves meanwhile. A successor of `recover` has [no single restored time](successor-unprotected-writes.md), so there the
-default is refused until its bases exist, and `--allow-stale` chooses the writer for each span. A take-over of 0.9.0 has no record, and needs `--at`.
+Making the command wait for the first bases was rejected: the cluster serves meanwhile. A successor of `recover` has [no single restored time](successor-unprotected-writes.md), so wherever
+its change files continue none, the default is refused until its bases exist, and `--allow-stale` chooses the writer for each span. A take-over of 0.9.0 has no record, and needs `--at`.
 
-**Test:** `TestChangeFilesContinueATakeOverThatHasNoBase` and `TestDefaultRestoreIsRefusedWhileASuccessorHasNoBase` in `internal/simulation`, and
+**Test:** `TestChangeFilesContinueATakeOverThatHasNoBase`, `TestDefaultRestoreIsRefusedWhileASuccessorHasNoFile` and
+`TestDefaultRestoreIsRefusedWhileASuccessorAtClusterVersion4HasNoBase` in `internal/simulation`, and
 `TestDefaultRestoreNeverHasAbandonedHistory` in `internal/backup/repository`.
 
 **Cost:** A field of the catalog, and a second copy of the catalog in a segment of each take-over; not measured.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -14,11 +15,34 @@ type clockStepFilters struct {
 	clockSteps, historySteps hlc.StepFilter
 	// getProvenTime is nil until SetProvenTimeSource.
 	getProvenTime func(age time.Duration) hlc.Timestamp
+	// getBackupProgress is nil until SetBackupProgressSource.
+	getBackupProgress func(keyspan.Span) hlc.Timestamp
 }
 
 // SetProvenTimeSource sets a function that returns the time without any step that may be younger than age, or else zero.
 func (scheduler *Scheduler) SetProvenTimeSource(getProvenTime func(age time.Duration) hlc.Timestamp) {
 	scheduler.steps.getProvenTime = getProvenTime
+}
+
+// SetBackupProgressSource sets a function that returns the timestamp after which the backups may still need the changes of a span.
+func (scheduler *Scheduler) SetBackupProgressSource(getBackupProgress func(keyspan.Span) hlc.Timestamp) {
+	scheduler.steps.getBackupProgress = getBackupProgress
+}
+
+// getProvenGCTime returns a time that contains no recent step of the clocks, or zero. No change file is written during an outage,
+// so the threshold that results from this time never passes them.
+func (scheduler *Scheduler) getProvenGCTime(local Shard) hlc.Timestamp {
+	steps, history := &scheduler.steps, scheduler.getShardHistory(local)
+	if steps.getProvenTime == nil {
+		return 0
+	}
+	proven := steps.getProvenTime(history)
+	if steps.getBackupProgress != nil && !local.ID.IsSystem() {
+		if progress := steps.getBackupProgress(local.Replica.GetState().Descriptor.GetKeySpan()); progress < proven {
+			return min(proven, progress.Add(history))
+		}
+	}
+	return proven
 }
 
 // getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
@@ -57,9 +81,7 @@ func (scheduler *Scheduler) limitGCTime(local Shard, gcTime hlc.Timestamp) hlc.T
 		}
 		limit = local.maxStartTime.Add(age)
 	}
-	if steps.getProvenTime != nil {
-		limit = max(limit, steps.getProvenTime(scheduler.getShardHistory(local)))
-	}
+	limit = max(limit, scheduler.getProvenGCTime(local))
 	if age >= scheduler.getClockStepDelay() {
 		return scheduler.limitGCLag(limit, gcTime)
 	}
