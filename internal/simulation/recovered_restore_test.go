@@ -87,6 +87,7 @@ func TestRestoreFinishesAfterARecoveryThatLostItsEnd(t *testing.T) {
 }
 
 // The successor has more than the restored rows, so the restored time must not stand for its bases.
+// Its directory knows no change file, so it cannot show that the data shard has the predecessor's writes either.
 func TestBackupsHaveTheWritesBetweenARestoreAndARecoveryThatLostItsEnd(t *testing.T) {
 	for _, state := range []pb.RestoreState{pb.RestoreState_RESTORE_STATE_CLOSING, pb.RestoreState_RESTORE_STATE_COPYING_ROWS} {
 		t.Run(state.String(), func(t *testing.T) {
@@ -99,7 +100,16 @@ func TestBackupsHaveTheWritesBetweenARestoreAndARecoveryThatLostItsEnd(t *testin
 			target.loseEndOfRestore(&pb.RestoreClusterRequest{TakeOver: true}, state, target.machines[:3], func() {
 				target.waitForCoverage(target.putKeys(1, 4))
 			})
+			expected := target.scanAllRows()
 			target.putKeys(5)
+			target.runFor(maxBackupLag)
+			next := target.startNextCluster()
+			require.ErrorContains(t, next.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
+			next.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+			require.Equal(t, expected, next.scanAllRows())
+
+			target.store.InjectError = nil
+			target.runFor(time.Minute)
 			target.requireRestorableRows()
 		})
 	}

@@ -23,4 +23,5 @@ The directory is no witness if [it has not been rolled back](rolled-back-shard-c
 On four processes, the restore was refused, and it equalled the successor if the shard had not served.
 
 **Cost:** A successor writes again the changes since its directory last answered, and needs new bases if the history no longer reaches that time. An undo of a purge of that interval needs `--at`.
-A directory that lacks only the last segments can cause the refusal although no shard has served on old disks.
+An old directory causes the refusal for a current shard too, because the two cases look alike. `TestBackupsHaveTheWritesBetweenARestoreAndARecoveryThatLostItsEnd`
+has such a shard, so it now expects the refusal, the predecessor's writes with `--allow-stale`, and all rows once the bases exist.
