@@ -492,7 +492,7 @@
 | [A restore made a purged key a shard's bound](restore-splits-at-purged-key.md) | fixed |
 | [A restore's time grows with the square of the changes](restore-time-quadratic.md) | open |
 | [A restore made a cluster without backups unless asked otherwise](restore-without-take-over-confirms-purges.md) | fixed |
-| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | fixed |
+| [Other clients' writes evict a result before its retry](result-evicted-before-retry.md) | open |
 | [A shorter `--keep` deletes every base at once](shorter-keep-removes-all-backups.md) | fixed |
 | [The size check of a purge uses no relay](size-check-not-relayed.md) | fixed |
 | [A member with a slow link delays a successor's first elections](slow-member-delays-recovery.md) | open |
@@ -635,3 +635,10 @@
 | [Reads through one slow node stalled the writes of healthy shards](slow-gateway-stalls-healthy-shards.md) | fixed |
 | [During a rolling upgrade, a restarted node's latest reads hung for 10 s and failed](upgrade-sends-unknown-suspension.md) | fixed |
 | [Latest reads of several shards waited behind usage estimates and `verify`](wait-behind-usage-and-verify.md) | fixed |
+| [A policy that overlapped an exemption inside a lost shard removed it from the backups](crossing-policy-drops-exemption.md) | fixed |
+| [`recover` mistook another cluster's writes for those of missing nodes](fenced-cluster-cannot-recover.md) | fixed |
+| [A write whose home shard is lost blocks the reads of intact shards for ever](lost-shard-blocks-intact-export.md) | open |
+| [A restore of a successor mixed in the writes that it had given up](restore-has-given-up-writes.md) | fixed |
+| [After a split and a restart, stored results block every purge](results-block-purges.md) | fixed |
+| [A shard that serves on old disks continues the change files of the writes that it has lost](rolled-back-shard-continues-change-files.md) | open |
+| [A stop of all nodes for longer than `--history` left a gap in the backups](stop-leaves-backup-gap.md) | fixed |
