@@ -64,6 +64,13 @@ func (service *Service) isOverdue(attempts *writeAttempts) bool {
 	return service.isPending(attempts) && service.Loop.GetMonotonicTime()-attempts.startTime >= service.Tuning.LedgerInterval*3/2
 }
 
+// isStalled reports whether attempts are overdue and have failed, or have been pending for a whole round of change files.
+// No time remains then to wait for a slow probe.
+func (service *Service) isStalled(attempts writeAttempts) bool {
+	return service.isOverdue(&attempts) &&
+		(attempts.err != nil || service.Loop.GetMonotonicTime()-attempts.startTime >= changeIntervalCount*service.Tuning.LedgerInterval)
+}
+
 // compareWithProbe sets the failure of the attempts that have failed again, or had time for that, since the node's probes began to succeed.
 // Earlier attempts may have failed in an outage that has ended.
 func (service *Service) compareWithProbe(probeError error) {

@@ -66,21 +66,37 @@ func (service *Service) recordWrite() {
 func (task *task) monitorWrites() {
 	monitor := &task.writeMonitor
 	task.recordWrite()
+	// probeFailure lasts until a probe succeeds. stallFailure is that of any probe during a stalled write, and lasts as long as that.
+	var probeFailure, stallFailure error
 	for isRestricted := false; task.attachment != nil; task.sleep(task.Tuning.LedgerInterval / 2) {
 		var failure error
 		var keepsDirectory bool
 		if !task.Directory.IsLeader() && (task.changeWriter == nil || len(task.listLedShards()) == 0) {
 			monitor.idleTime = task.Loop.GetMonotonicTime()
 		}
-		if task.attachment.Status.IsFenced || task.IsRestoring() {
+		isPaused := task.attachment.Status.IsFenced || task.IsRestoring()
+		if isPaused {
 			task.recordWrite()
-		} else if isRestricted || task.needsProbe() {
+		}
+		if isPaused || !isRestricted && !task.needsProbe() {
+			probeFailure, stallFailure = nil, nil
+		} else {
 			canPeerWrite := task.canPeerWrite() // The peers come first, so that the end of an outage restricts no node.
 			err := task.probeWrite(0)
 			task.compareWithProbe(err)
+			// A slow probe alone is no evidence, since some peer is always faster. The overdue write may also have finished meanwhile.
+			if probeFailure != nil || task.isProbeConclusive() && task.needsProbe() {
+				probeFailure = err
+			}
+			if !slices.ContainsFunc(monitor.attempts[:], task.isStalled) {
+				stallFailure = nil
+			} else if canPeerWrite {
+				stallFailure = cmp.Or(err, stallFailure)
+			}
 			if canPeerWrite {
-				failure = cmp.Or(err, task.getAttemptFailure())
-				keepsDirectory = err == nil && task.Directory.IsLeader() && task.getFailure(&monitor.attempts[ledgerWrite]) == nil
+				failure = cmp.Or(probeFailure, task.getAttemptFailure(), stallFailure)
+				ledger := monitor.attempts[ledgerWrite]
+				keepsDirectory = probeFailure == nil && task.Directory.IsLeader() && task.getFailure(&ledger) == nil && !task.isStalled(ledger)
 			}
 		}
 		if failure != nil && !isRestricted {
@@ -116,6 +132,12 @@ func (service *Service) needsProbe() bool {
 		return service.Liveness.IsLive(node) && service.Liveness.GetRestrictions(node)&liveness.RestrictionNoRepository != 0
 	}
 	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), isRestricted))
+}
+
+// isProbeConclusive reports whether the last probe has finished, or has outlasted an S3 store's first repetition of a request.
+func (service *Service) isProbeConclusive() bool {
+	probe := service.writeMonitor.probe
+	return probe != nil && (probe.isFinished || service.Loop.GetMonotonicTime()-probe.startTime >= service.Tuning.LedgerInterval*5/2)
 }
 
 // probeWrite returns the result of a write to the attached repository that began at most maxAge before the call.
