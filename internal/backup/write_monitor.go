@@ -134,10 +134,11 @@ func (service *Service) needsProbe() bool {
 	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), isRestricted))
 }
 
-// isProbeConclusive reports whether the last probe has finished, or has outlasted an S3 store's first repetition of a request.
+// isProbeConclusive reports whether the last probe has failed, or has outlasted an S3 store's first repetition of a request.
 func (service *Service) isProbeConclusive() bool {
 	probe := service.writeMonitor.probe
-	return probe != nil && (probe.isFinished || service.Loop.GetMonotonicTime()-probe.startTime >= service.Tuning.LedgerInterval*5/2)
+	return probe != nil &&
+		(probe.err != nil || !probe.isFinished && service.Loop.GetMonotonicTime()-probe.startTime >= service.Tuning.LedgerInterval*5/2)
 }
 
 // probeWrite returns the result of a write to the attached repository that began at most maxAge before the call.
