@@ -58,6 +58,8 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.surveyShard()
 	case request.Load != nil:
 		handler.loadRows()
+	case request.SuspensionStep != nil: // It can come with GetReadTimestamp.
+		handler.runSuspensionStep()
 	case request.GetReadTimestamp:
 		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
@@ -67,8 +69,6 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.reachTimestamp()
 	case request.CheckUnchanged != nil:
 		handler.checkUnchanged(route.Shard)
-	case request.SuspensionStep != nil:
-		handler.runSuspensionStep()
 	case request.GetVoterReport:
 		store.Voters.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})
@@ -160,9 +160,6 @@ func (handler *shardHandler) serveRequest() {
 	handler.trace = stagetrace.Trace{ArrivalTime: options.Loop.GetCycleTime(), IsForwarded: true}
 	options.Store.GetStages().ServeRequest(&handler.trace, request, func() {
 		if user != "" {
-			if request.Write != nil { // The leader charges the result to the user.
-				request = &pb.Request{Direct: true, Write: request.Write, Principal: user}
-			}
 			handler.authorizeRequest(user, request, func(guard store.Guard) { options.Store.ServeGuarded(request, guard, respond) })
 		} else {
 			options.Store.Serve(request, respond)
