@@ -642,3 +642,6 @@
 | [After a split and a restart, stored results block every purge](results-block-purges.md) | fixed |
 | [A shard that serves on old disks continues the change files of the writes that it has lost](rolled-back-shard-continues-change-files.md) | open |
 | [A stop of all nodes for longer than `--history` left a gap in the backups](stop-leaves-backup-gap.md) | fixed |
+| [The bounds of a released hold stay in the files for as long as receipts](released-hold-keeps-key.md) | open |
+| [Three nodes with an upload fault that the probe misses delay the backup by over 30 s](shared-upload-fault-exceeds-loss-bound.md) | open |
+| [Slow uploads on all nodes move the leaderships, and a base does not finish](slow-uploads-move-leaders.md) | fixed |
