@@ -15,6 +15,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A merge's source is erased before a quorum of the target has a checkpoint, beside voters of 0.9.0. | `store/replaced_shards.go` |
 | With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
 | A default read can have a write that a get on its home shard, outside the read, briefly lacks. | `coordinator/suspended_read.go` |
+| `kept_through` trusts a shard that has served on old disks, so a purge that it lost may not become `given_up`. | `recovery/` |
+| With `--erasure-deadline` just above `--history`, a long stop of all nodes can leave a gap in the backups. Seen in the simulation. | `store/scheduler/erasure.go` |
 | `recordKeptPurges` trusts the pending purges of discarded logs, and of a parent whose split has moved them. | `recovery/plan.go` |
 | Purges that counted as kept had rows in 4 of 28 recoveries from old disks without witnesses, and in none of 52 with them. Seen. | `recovery/` |
 | Old disks that have served can make `recover` skip its watch of the repository, and freeze the running cluster. | `recovery/backup.go` |
@@ -97,6 +99,10 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | While `recover finish` stays refused, no garbage is collected, and the tombstones' memory grows. | `purge/hold` |
 | `TestShardCountFollowsTheData` did not finish within minutes. Seen once, with one stack sample in the harness. | `simulation/` |
 | A prepared write whose home shard is lost for good blocks its keys in the intact shards for ever. `retention list` fails across that shard. | `coordinator/` |
+| Ten seconds after a shard loses its quorum, queued reads suspend a healthy shard once, for the documented 2 s. Seen three times. | `coordinator/suspension_queue.go` |
+| With 6 s of delay on a third of all uploads, one handover in 200 s still moved the directory, which restarts a base. Seen once. | `backup/write_monitor.go` |
+| `TestOccasionalSlowCallsOfAllNodesMoveNoLeadership` and `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused` fail on one and two of 20 other seeds. Seen. | `simulation/` |
+| With 50,000 range deletes over 6,000,000 rows and 4 ms for each read, a promotion took 10.5 s in release 0.10.0. Seen once. | `lsm/visibility_indexer.go` |
 | A take-over of a full repository cannot append its fence, so the restore stays closed. | `backup/` |
 | With two to four cut links and backups, loads stalled for up to 18 s, and undos for 24 s. Seen. | `backup/` |
 | `backup verify` ran for over 150 s at `--backup-rate 1KiB` after faults. Seen once. | `backup/` |

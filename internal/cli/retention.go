@@ -192,9 +192,9 @@ func (app *app) previewRetention(ctx context.Context, cluster *client.Client, sp
 	if cutoff == 0 {
 		return app.printResult(preview, func(writer io.Writer) { printRow(writer, "The change shortens the retention of no key.") })
 	}
-	governed, err := listGovernedSpans(ctx, cluster, span)
+	policies, err := listPolicies(ctx, cluster, span)
 	if err == nil {
-		err = app.countCoveredRows(ctx, cluster, governed, preview)
+		err = app.countCoveredRows(ctx, cluster, listGovernedSpans(span, policies), preview)
 	}
 	if err != nil {
 		return err
@@ -209,24 +209,32 @@ func (app *app) previewRetention(ctx context.Context, cluster *client.Client, sp
 	if err != nil {
 		return err
 	}
-	current, err := listGovernedSpans(ctx, cluster, span)
-	if err == nil && !slices.EqualFunc(current, governed, keyspan.Span.Equal) {
-		err = newExitError(exitPreconditionFailed, "the policies inside %s have changed since the preview, so nothing was changed; repeat the command",
+	current, err := listPolicies(ctx, cluster, span)
+	if err == nil && !slices.EqualFunc(current, policies, func(left, right client.RetentionPolicy) bool { return left.ID == right.ID }) {
+		err = newExitError(exitPreconditionFailed, "the policies of %s have changed since the preview, so nothing was changed; repeat the command",
 			app.formatSpan(span))
 	}
 	return err
 }
 
-// listGovernedSpans returns the keys of span that no policy inside it has.
-func listGovernedSpans(ctx context.Context, cluster *client.Client, span keyspan.Span) ([]keyspan.Span, error) {
-	var policySpans []keyspan.Span
+// listPolicies returns the policies that overlap span, the enclosing ones included.
+func listPolicies(ctx context.Context, cluster *client.Client, span keyspan.Span) (policies []client.RetentionPolicy, _ error) {
 	for policy, err := range cluster.ListRetention(ctx, toClientSpan(span)) {
 		if err != nil {
 			return nil, err
 		}
+		policies = append(policies, policy)
+	}
+	return policies, nil
+}
+
+// listGovernedSpans returns the keys of span that no policy inside it has.
+func listGovernedSpans(span keyspan.Span, policies []client.RetentionPolicy) []keyspan.Span {
+	var policySpans []keyspan.Span
+	for _, policy := range policies {
 		policySpans = append(policySpans, getPolicySpan(policy))
 	}
-	return span.SubtractInnerSpans(policySpans), nil
+	return span.SubtractInnerSpans(policySpans)
 }
 
 func (app *app) listRetention(ctx context.Context, span keyspan.Span) error {

@@ -31,3 +31,17 @@ func TestRetentionChangeIsRefusedIfAnExemptionEndsDuringItsPrompt(t *testing.T) 
 	require.Equal(t, exitPreconditionFailed, exitCode, output.String())
 	require.Empty(t, listPolicyRecords(runner))
 }
+
+func TestRemovalOfAnExemptionIsRefusedIfTheEnclosingPolicyChangesDuringItsPrompt(t *testing.T) {
+	t.Parallel()
+	runner, _ := startSingleNode(t, local.Options{})
+	runner.requireExit(exitSuccess, "retention", "set", "--prefix", "a/legal/", "--keep", "forever")
+	runner.requireExit(exitSuccess, "retention", "set", "--prefix", "a/", "--keep", "365d", "--yes")
+	var shortening commandResult
+	answer := delayedConfirmation(func() { shortening = runner.runWithInput("", "retention", "set", "--prefix", "a/", "--keep", "1h", "--yes") })
+	var output bytes.Buffer
+	exitCode := Run(slices.Concat([]string{"retention", "remove", "--prefix", "a/legal/"}, runner.globalArguments), answer, &output, &output)
+	require.Equal(t, exitSuccess, shortening.exitCode, shortening.stderr)
+	require.Equal(t, exitPreconditionFailed, exitCode, output.String())
+	require.Len(t, listPolicyRecords(runner), 2)
+}

@@ -33,7 +33,6 @@ func newFixtureWithoutBackground(t *testing.T) *fixture {
 
 func TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground(t *testing.T) {
 	events := map[string]func(*fixture){
-		"deletes":      func(*fixture) {},
 		"restart":      (*fixture).restartEngine,
 		"split, left":  func(shard *fixture) { shard.splitAt("zz", 0) },
 		"split, right": func(shard *fixture) { shard.Tree = shard.splitAt("0", 0).Tree },
@@ -46,7 +45,9 @@ func TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground(t *testing.T) {
 				shard.putKeys(1, "a", "z")
 				shard.hideRowsInGroups(1000, rowsPerTombstone)
 				shard.publishCheckpoint(0)
-				shard.IndexBacklog()
+				if name != "restart" {
+					shard.indexer.finishIndexing()
+				}
 				event(shard)
 				require.Equal(t, 1, shard.countPages(false))
 			})
@@ -66,7 +67,7 @@ func newFixtureWithLargeBacklog(t *testing.T) *fixture {
 
 func TestOnlyAStartIndexesWithoutABound(t *testing.T) {
 	shard := newFixtureWithLargeBacklog(t)
-	require.Less(t, shard.engine.GetStats().IndexingWork, int64(2*blockingWorkFactor*shard.options.PageWorkLimit))
+	require.Less(t, shard.engine.GetStats().IndexingWork, int64(2*eagerWorkPerTombstone*1000))
 	shard.restartEngine()
 	require.Equal(t, 1, shard.countPages(false))
 }
@@ -103,7 +104,7 @@ func TestSplitDoesNotReadTheIndexedRowsAgain(t *testing.T) {
 		shard := newFixtureWithoutBackground(t)
 		shard.hideRowsInGroups(2*tombstoneCount, rowsPerTombstone)
 		shard.publishCheckpoint(0)
-		shard.IndexBacklog()
+		shard.indexer.finishIndexing()
 		previousWork := shard.engine.GetStats().IndexingWork
 		right := shard.splitAt(string(makeSkippedKey(tombstoneCount*rowsPerTombstone+7)), 0)
 		for _, half := range []*fixture{shard, right} {

@@ -20,6 +20,8 @@ const (
 	creditPerTombstone, creditPerExcessWork = 512, 8
 	// Updates and searches recur with every few tombstones, so each of their steps costs recurringWorkFactor.
 	recurringWorkFactor = 8
+	// eagerWorkPerTombstone bounds the new regions of a pass that delays a promotion, split, merge or snapshot.
+	eagerWorkPerTombstone = 16
 )
 
 // These divide Options.PageWorkLimit, so that a low limit makes small trees use the index.
@@ -43,9 +45,6 @@ const (
 	maxSearchBackoff = 3
 	// maxPassWork bounds the new regions of a pass in the background, for which the writer may have to wait.
 	maxPassWork = 1 << 17
-	// blockingWorkFactor times Options.PageWorkLimit bounds those of a pass that delays a promotion, split, merge or snapshot.
-	// By default that is about 8 million hidden versions.
-	blockingWorkFactor = 64
 )
 
 // visibilityIndexer keeps View.regions correct, and decides when a pass extends them. Tree.mutex guards the fields that are not atomic.
@@ -92,7 +91,7 @@ func (indexer *visibilityIndexer) attachTree(tree *Tree, regions visibility.Inde
 }
 
 // IndexDeletedSpans searches all tombstones again. If they are many, it indexes the spans that they have mostly deleted
-// before it returns, within getBlockingWork, so that the first scan is fast. It may read tables.
+// before it returns, within eagerWorkPerTombstone, so that the first scan is fast. It may read tables.
 func (tree *Tree) IndexDeletedSpans() {
 	indexer, tombstoneCount := &tree.indexer, 0
 	tree.updateView(func(next *View) {
@@ -100,7 +99,7 @@ func (tree *Tree) IndexDeletedSpans() {
 		indexer.examinedThrough, indexer.credit = 0, max(indexer.credit, creditPerTombstone*tombstoneCount)
 	})
 	if tombstoneCount >= indexer.getThreshold(eagerDivisor) {
-		indexer.runPass(indexer.getBlockingWork(tombstoneCount))
+		indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
 	}
 	indexer.startPassIfDue()
 }
@@ -110,11 +109,6 @@ func (indexer *visibilityIndexer) finishIndexing() {
 	if indexer.tree.GetStats().TombstoneCount >= indexer.getThreshold(eagerDivisor) && indexer.hasWork() {
 		indexer.runPass(math.MaxInt)
 	}
-}
-
-// getBlockingWork returns the work limit of a pass that its caller waits for.
-func (indexer *visibilityIndexer) getBlockingWork(tombstoneCount int) int {
-	return min(creditPerTombstone*tombstoneCount, blockingWorkFactor*indexer.tree.engine.options.PageWorkLimit)
 }
 
 // removeOldestHistory shrinks the regions, and reports whether any had history. Reads do not wait for it.
@@ -281,7 +275,7 @@ func (tree *Tree) IndexBacklog() {
 		tombstoneCount = tree.indexer.getBacklogLocked(tree.view)
 	}
 	tree.mutex.Unlock()
-	tree.indexer.runPass(tree.indexer.getBlockingWork(tombstoneCount))
+	tree.indexer.runPass(eagerWorkPerTombstone * tombstoneCount)
 	tree.indexer.startPassIfDue()
 }
 
@@ -346,7 +340,7 @@ func (indexer *visibilityIndexer) endPassLocked(next *View, pass *indexingPass) 
 		added, _ := result.regions.LimitValidity(result.span, indexer.passLimit)
 		regions = regions.ReplaceRegions(result.span, added)
 	}
-	if !pass.isAtWorkLimit() || pass.workLimit >= indexer.getBlockingWork(pass.backlogCount) {
+	if !pass.isAtWorkLimit() || pass.workLimit >= eagerWorkPerTombstone*pass.backlogCount {
 		indexer.indexedThrough = indexer.examinedThrough
 	}
 	indexer.passLimit, indexer.unindexedCount, indexer.searchedThrough = 0, pass.unindexedCount, pass.searchedThrough

@@ -11,12 +11,11 @@ against about 1 ms without the deletes. Five seconds later it was fast.
 rest, and reads do not wait for it.
 
 **Fix:** Both halves of a split keep their parts of the regions. A group that crosses the split key is left out, because dividing it needs its rows.
-A start indexes all spans that its search finds before the node serves. A leader's burst of deletes, a promotion, a split, a merge and a snapshot
-wait for 512 steps for each tombstone instead of 16. The end of a merge searches again, because the copy's tombstones precede its rows.
+A start indexes all spans that its search finds before the node serves. The end of a merge searches again, because the copy's tombstones precede its rows.
 A compaction that moved a loaded version to its origin discarded all regions too. It now moves none within them.
 
-Those five wait for at most about 8 million hidden versions, so that a promotion stays within its 10 s. A larger span that the replica has not indexed yet is
-finished in the background, and [a scan can still precede that](large-span-outruns-index.md).
+A promotion, a merge and a snapshot wait for only 16 steps for each tombstone; [waiting for 512](promotion-waits-for-disk.md) was undone. The background does the rest, and
+[a scan can still precede that](large-span-outruns-index.md).
 
 **Test:** `TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground`, `TestSplitDoesNotReadTheIndexedRowsAgain`, `TestCompactionThatRewritesLoadedRowsKeepsTheIndex` and
 `TestOnlyAStartIndexesWithoutABound` in

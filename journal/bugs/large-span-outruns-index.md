@@ -1,15 +1,18 @@
-# After a promotion, merge or snapshot, a first scan can precede the index of a very large span
+# A scan can lack the index of a span whose tombstones hide many rows
 
 State: open
 
-**Found by:** the fix of [the first scan after a restart or split](first-scan-outruns-index.md), in the engine. It was not run on real processes.
+**Found by:** the fix of [the first scan after a restart or split](first-scan-outruns-index.md), in the engine. A model tester of that fix showed the last two
+cases on real processes.
 
-**How it showed:** If tombstones hide over about 8 million versions that a replica has not indexed yet, its first scans read those until the background has finished.
-A follower does not wait for its index at all, so a read from it directly after a burst of deletes can do the same.
+**How it showed:** After a burst of deletes, a promotion, a merge or a snapshot, if each tombstone hides over about 16 versions, the first scans read those
+until the background has finished. A follower does not wait for its index at all, nor by reading for the tombstones that it replays at a start: its first scan
+took 270 ms instead of 0.4 in one of three runs. An index above three quarters of its budget loses its oldest history, and scans of that time stayed 27 times
+slower.
 
-**Cause:** The index takes time in proportion to the hidden versions, about 0.2 s for each million, and only a start waits for all of it.
+**Cause:** The index takes time in proportion to the hidden versions, about 0.2 s for each million from memory, and only a start waits for all of it.
 
-**Fix:** Waiting without a bound passes the test, and was not kept: by that rate, 50,000 pending deletes that hide 1,000 rows each would take a promotion to its limit of 10 s.
-A fix needs an index of the latest state that does not read every hidden row.
+**Fix:** Waiting longer passes the test, and [took a promotion beyond its 10 s](promotion-waits-for-disk.md). A fix needs an index of the latest state that does
+not read every hidden row.
 
-**Test:** The expected failure `TestFirstScanAfterAPromotionDoesNotNeedTheBackground` in `internal/lsm`.
+**Test:** The expected failure `TestFirstScanAfterAPromotionDoesNotNeedTheBackground` in `internal/lsm`. It does not cover followers or lost history.

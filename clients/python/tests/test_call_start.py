@@ -176,3 +176,46 @@ def test_read_of_an_idle_shard_does_not_lower_the_start_of_a_feed(node: Node, mo
 
     monkeypatch.setattr(Client, "_open_feed", open_feed)
     assert asyncio.run(read_start()) == TIMESTAMP + 5
+
+
+def test_closed_feed_releases_the_calls_that_wait_for_its_start(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    is_finished = threading.Event()
+
+    def open_feed(*_: object) -> Iterator[list[tidemark.ResolvedEvent]]:
+        is_finished.wait(120)
+        yield [tidemark.ResolvedEvent(TIMESTAMP, 7)]
+
+    async def run_test() -> None:
+        async with await aio.connect([node.address], timeout=20) as db:
+            async with aclosing(db.watch(SPAN)) as events:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(anext(events), 0.1)
+            assert (await db.put(b"a/1", b"")).commit_timestamp == TIMESTAMP
+
+    monkeypatch.setattr(Client, "_open_feed", open_feed)
+    try:
+        asyncio.run(run_test())
+    finally:
+        is_finished.set()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/feed-start-blocks-client.md")
+def test_calls_that_wait_for_a_feed_delay_no_other_key(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    is_finished = threading.Event()
+
+    def open_feed(*_: object) -> Iterator[list[tidemark.ResolvedEvent]]:
+        is_finished.wait(120)
+        yield [tidemark.ResolvedEvent(TIMESTAMP, 7)]
+
+    async def run_test() -> None:
+        async with await aio.connect([node.address], timeout=120) as db, aclosing(db.watch(SPAN)):
+            waiting_put = asyncio.create_task(db.put(b"a/1", b""))
+            await asyncio.sleep(0)
+            try:
+                await asyncio.wait_for(db.put(b"b/1", b""), 2)
+            finally:
+                is_finished.set()
+                await waiting_put
+
+    monkeypatch.setattr(Client, "_open_feed", open_feed)
+    asyncio.run(run_test())

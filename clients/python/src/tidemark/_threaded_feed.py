@@ -19,17 +19,20 @@ class ThreadedFeed:
         self._open_feed, self._from_timestamp = open_feed, from_timestamp
         self._executor = ThreadPoolExecutor(1, "tidemark-feed")
         self._start: Future[int] | None = None
+        # It releases the calls that wait for the start.
+        self._finish_start: Callable[[], None] = lambda: None
 
     def request_start(self, start: FeedStart, binding: Binding) -> None:
         """Fix the default start now. No stream stays open for it, because the feed may never be read."""
 
-        def finish_start(_: Future[int]) -> None:
+        def finish_start() -> None:
             binding.feed_starts.discard(start)
             start.is_finished.set()
 
         binding.feed_starts.add(start)
         self._start = self._executor.submit(_fetch_start, self._open_feed)
-        self._start.add_done_callback(finish_start)
+        self._start.add_done_callback(lambda _: finish_start())
+        self._finish_start = finish_start
 
     async def read_events(self) -> AsyncGenerator[Event, None]:
         responses = None
@@ -41,6 +44,7 @@ class ThreadedFeed:
                 for event in events:
                     yield event
         finally:
+            self._finish_start()
             if responses is not None:
                 self._executor.submit(responses.close)
             self._executor.shutdown(wait=False)
