@@ -70,3 +70,36 @@ The differences are within the variation between runs. Mutual TLS, where histori
 
 The virtual CPUs waited 130, 44 and 5 s for their host in the older commit's runs, and 98, 57 and 21 s in the newer one's. The medians of rows per core differ by 4.5%,
 which is less than the spread of either commit. The other points were not measured.
+
+## Cluster version 5
+
+`47c7732` against `1ce4ec37`, which lacks the last fixes, in the same way. No run had an error or a violation. The virtual CPUs waited 12, 56 and 3 s for their host in the
+older commit's runs, and 5, 5 and 6 s in the newer one's.
+
+| Point | Measure | `47c7732` | `1ce4ec37` |
+|---|---|---|---|
+| `fleet-rate` | Rows/s per core | 12,894; 12,313; 13,812 | 13,618; 13,633; 13,340 |
+| | Write p99, ms | 18.4; 18.9; 17.8 | 18.7; 18.1; 18.3 |
+| | Read p99, ms | 9.5; 9.9; 8.7 | 9.3; 8.8; 8.8 |
+| `saturated` | Rows/s per core | 26,168; 26,842; 28,061 | 27,709; 28,919; 26,881 |
+| | Write p99, ms | 18.3; 17.8; 17.7 | 17.5; 17.7; 18.3 |
+
+The differences are within the variation between runs. [Latest reads of many busy shards](bugs/slow-gateway-stalls-healthy-shards.md) cost much more, and these points do not show that.
+
+### Where the time goes
+
+These are the medians of the newer commit's three runs, from `--details`. All nodes share one machine, so this is a sixth of Wilvane's nodes or less, without a network.
+
+| | `fleet-rate`: 20 nodes | `saturated`: 5 nodes |
+|---|---|---|
+| Rows/s | 78,391 | 138,894 |
+| CPU time per row, µs; its ratio to the [roofline](../docs/performance.md#roofline) of 8.8 | 73.4; 8.3 | 36.1; 4.1 |
+| Write, median and p99, ms | 11.1, 18.3 | 9.2, 17.7 |
+| Its mean wait for a batch; for replication and syncs; for apply | 3.08; 5.71; 0.15 | 1.56; 4.97; 0.30 |
+| Read, median and p99, ms | 4.5, 8.8 | 4.4, 8.7 |
+| Its mean wait for the leader's confirmation; for a worker; its execution | 2.50; 0.09; 0.01 | 1.94; 0.35; 0.01 |
+| Share of the time in which a node's event loop is busy | 23% | 48% |
+| Share in which its log is syncing; mean sync, ms | 45%; 1.8 | 61%; 1.2 |
+
+Requests mostly wait: a write for its batch and for a majority's sync, and a read for one round trip between paced event loops. The roofline is that of `peak`.
+The time for sending, the spread among nodes, and the causes of the slowest 1% were not measured.

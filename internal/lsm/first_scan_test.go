@@ -3,6 +3,7 @@ package lsm
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -148,26 +149,32 @@ func TestFirstHistoricalScanOfARefilledSpanIsCheap(t *testing.T) {
 	}
 }
 
+// newShardsWithDeletes returns one or two shards of one engine, whose rows are deleted one by one in order.
+func newShardsWithDeletes(t *testing.T, order []int, shardCount int, budgetBytes int64) []*fixture {
+	shards := []*fixture{newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit, VisibilityBytes: budgetBytes})}
+	if shardCount == 2 {
+		trees, err := shards[0].engine.CreateTrees([]TreeSpec{{ShardID: 2, ReplicaID: 1}})
+		require.NoError(t, err)
+		shards = append(shards, &fixture{t, shards[0].fs, shards[0].engine, shards[0].options, trees[0]})
+	}
+	for _, shard := range shards {
+		shard.putKeys(1, "z")
+		var batch []tombstone.Tombstone
+		for index, row := range order {
+			key := string(makeSkippedKey(row))
+			shard.putKeys(1, key)
+			batch = append(batch, makeTombstone(key, key+"\x00", 1, hlc.Timestamp(2+index)))
+		}
+		shard.AddTombstones(batch)
+		shard.publishCheckpoint(0)
+	}
+	return shards
+}
+
 func TestLatestScansOfTwoShardsStayCheapUnderOneIndexBudget(t *testing.T) {
 	countPagesOfLastRound := func(shardCount int, budgetBytes int64) (pageCount int, usedBytes int64) {
-		shards := []*fixture{newFixtureWithOptions(t, Options{PageWorkLimit: smallWorkLimit, VisibilityBytes: budgetBytes})}
-		if shardCount == 2 {
-			trees, err := shards[0].engine.CreateTrees([]TreeSpec{{ShardID: 2, ReplicaID: 1}})
-			require.NoError(t, err)
-			shards = append(shards, &fixture{t, shards[0].fs, shards[0].engine, shards[0].options, trees[0]})
-		}
 		const latestTimestamp = skippedRowCount + 2
-		for _, shard := range shards {
-			shard.putKeys(1, "z")
-			var batch []tombstone.Tombstone
-			for index, row := range rand.New(rand.NewPCG(1, 1)).Perm(skippedRowCount) {
-				key := string(makeSkippedKey(row))
-				shard.putKeys(1, key)
-				batch = append(batch, makeTombstone(key, key+"\x00", 1, hlc.Timestamp(2+index)))
-			}
-			shard.AddTombstones(batch)
-			shard.publishCheckpoint(0)
-		}
+		shards := newShardsWithDeletes(t, rand.New(rand.NewPCG(1, 1)).Perm(skippedRowCount), shardCount, budgetBytes)
 		for range 10 {
 			pageCount = 0
 			for _, shard := range shards {
@@ -181,6 +188,20 @@ func TestLatestScansOfTwoShardsStayCheapUnderOneIndexBudget(t *testing.T) {
 	require.Equal(t, 1, pageCount, "one index drops its history")
 	pageCount, _ = countPagesOfLastRound(2, indexBytes*7/4)
 	assert.Equal(t, 2, pageCount)
+}
+
+func TestIdleShardLeavesTheIndexedHistoryOfAnother(t *testing.T) {
+	countHistoricalPages := func(shardCount int, budgetBytes int64) (pageCount int, usedBytes int64) {
+		shards := newShardsWithDeletes(t, slices.Sorted(slices.Values(rand.Perm(skippedRowCount))), shardCount, budgetBytes)
+		for range 10 {
+			pageCount = shards[0].countPagesForRows(nil, 0, skippedRowCount/5, 1)
+		}
+		return pageCount, shards[0].engine.GetStats().VisibilityBytes
+	}
+	pageCount, indexBytes := countHistoricalPages(1, 1<<30)
+	require.Equal(t, 1, pageCount)
+	pageCount, _ = countHistoricalPages(2, indexBytes*3/2)
+	assert.Equal(knownbug.ExpectFailure(t, "idle-shard-drops-history"), 1, pageCount)
 }
 
 func TestFirstScanSkipsLoadedRowsThatOnePurgeHides(t *testing.T) {

@@ -20,7 +20,7 @@ const (
 	creditPerTombstone, creditPerExcessWork = 512, 8
 	// Updates and searches recur with every few tombstones, so each of their steps costs recurringWorkFactor.
 	recurringWorkFactor = 8
-	// eagerWorkPerTombstone bounds the new regions of a pass that delays a promotion, split, merge or snapshot.
+	// eagerWorkPerTombstone bounds the new regions of a pass that delays a promotion, split or snapshot.
 	eagerWorkPerTombstone = 16
 )
 

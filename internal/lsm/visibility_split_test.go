@@ -37,7 +37,6 @@ func (shard *fixture) mergeRight(right *fixture, gcThreshold, highestTimestamp h
 		require.NoError(shard.t, shard.AddCopy(chunk))
 		isComplete = isLast
 	}
-	shard.IndexDeletedSpans()
 	require.NoError(shard.t, shard.engine.DiscardShard(right.shardID))
 }
 

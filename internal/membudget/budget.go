@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 )
 
-// Budget shrinks the unused and then the largest accounts first, and then evicts whole ones, in CLOCK order. It is safe for concurrent use.
+// Budget shrinks the largest accounts first, and then evicts whole ones, in CLOCK order. It is safe for concurrent use.
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -27,7 +27,7 @@ func (budget *Budget) GetUsedBytes() int64 { return budget.usedBytes.Load() }
 // EvictExcess shrinks and evicts accounts until the budget is within its limit. The caller holds no owner's mutex.
 func (budget *Budget) EvictExcess() {
 	for budget.usedBytes.Load() > budget.limitBytes {
-		if slices.ContainsFunc(budget.listAccountsToShrink(), func(account *Account) bool { return account.shrink() }) {
+		if slices.ContainsFunc(budget.listAccountsBySize(), func(account *Account) bool { return account.shrink() }) {
 			continue
 		}
 		if account := budget.selectEvictedAccount(); account != nil {
@@ -36,22 +36,15 @@ func (budget *Budget) EvictExcess() {
 	}
 }
 
-// listAccountsToShrink returns the accounts that have memory: the unused ones and then the others, the largest first in each part.
-func (budget *Budget) listAccountsToShrink() []*Account {
-	var unused, used []*Account
+// listAccountsBySize returns the accounts that have memory, the largest first.
+func (budget *Budget) listAccountsBySize() (accounts []*Account) {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	for element := budget.accounts.Front(); element != nil; element = element.Next() {
-		if account := element.Value.(*Account); account.isUsed.Load() {
-			used = append(used, account)
-		} else {
-			unused = append(unused, account)
-		}
+		accounts = append(accounts, element.Value.(*Account))
 	}
-	for _, accounts := range [][]*Account{unused, used} {
-		slices.SortStableFunc(accounts, func(left, right *Account) int { return cmp.Compare(right.byteCount, left.byteCount) })
-	}
-	return append(unused, used...)
+	slices.SortStableFunc(accounts, func(left, right *Account) int { return cmp.Compare(right.byteCount, left.byteCount) })
+	return accounts
 }
 
 func (budget *Budget) selectEvictedAccount() *Account {

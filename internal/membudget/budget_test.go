@@ -30,14 +30,3 @@ func TestBudgetDoesNotRetainAnEmptyAccount(t *testing.T) {
 	require.Zero(t, budget.GetUsedBytes())
 	require.Zero(t, budget.accounts.Len())
 }
-
-func TestUnusedAccountIsShrunkBeforeALargerOneInUse(t *testing.T) {
-	budget, accounts := New(25), make([]Account, 2)
-	for index := range accounts {
-		accounts[index].JoinBudget(budget, func() bool { return accounts[index].SetBytes(1) < 0 }, nil)
-		accounts[index].SetBytes(int64(20 - 10*index))
-	}
-	accounts[0].MarkUsed()
-	budget.EvictExcess()
-	require.EqualValues(t, 21, budget.GetUsedBytes())
-}

@@ -125,7 +125,6 @@ func (machine *Machine) applyMergeStep(step *shardpb.MergeStep, timestamp hlc.Ti
 	case shardpb.MergeStep_KIND_FINISH:
 		next.Merge.Phase = MergeFinished
 		err = errors.Join(machine.tree.AddCopy(chunk), machine.addSourceMetadata(&next, step.SourceMetadata))
-		machine.tree.IndexDeletedSpans() // The copy's tombstones were searched before its versions arrived.
 	case shardpb.MergeStep_KIND_CANCEL: // A full disk causes this step, so it must need no space.
 		next.Merge.Phase = MergeCancelled
 		machine.tree.LimitSpan(next.GetStoredSpan())

@@ -646,6 +646,6 @@
 | [Three nodes with an upload fault that the probe misses delay the backup by over 30 s](shared-upload-fault-exceeds-loss-bound.md) | open |
 | [Slow uploads on all nodes move the leaderships, and a base does not finish](slow-uploads-move-leaders.md) | fixed |
 | [A feed that cannot start stops other calls of an asyncio client](feed-start-blocks-client.md) | partly fixed |
-| [An idle shard's index made another shard's historical scans slow](idle-shard-drops-history.md) | fixed |
+| [An idle shard's index made another shard's historical scans slow](idle-shard-drops-history.md) | open |
 | [A promotion and a merge waited for the visibility index](promotion-waits-for-disk.md) | fixed |
 | [`retention remove` removed rows that no preview had shown](retention-outer-policy-changes.md) | fixed |

@@ -11,10 +11,9 @@ against about 1 ms without the deletes. Five seconds later it was fast.
 rest, and reads do not wait for it.
 
 **Fix:** Both halves of a split keep their parts of the regions. A group that crosses the split key is left out, because dividing it needs its rows.
-A start indexes all spans that its search finds before the node serves. The end of a merge searches again, because the copy's tombstones precede its rows.
-A compaction that moved a loaded version to its origin discarded all regions too. It now moves none within them.
+A start indexes all spans that its search finds before the node serves. A compaction that moved a loaded version to its origin discarded all regions too. It now moves none within them.
 
-A promotion, a merge and a snapshot wait for only 16 steps for each tombstone; [waiting for 512](promotion-waits-for-disk.md) was undone. The background does the rest, and
+A promotion and a snapshot wait for only 16 steps for each tombstone; [waiting for 512](promotion-waits-for-disk.md) was undone. The background does the rest, and
 [a scan can still precede that](large-span-outruns-index.md).
 
 **Test:** `TestFirstScanAfterARestartOrSplitDoesNotNeedTheBackground`, `TestSplitDoesNotReadTheIndexedRowsAgain`, `TestCompactionThatRewritesLoadedRowsKeepsTheIndex` and
