@@ -38,7 +38,9 @@ func TestRemovalOfAnExemptionIsRefusedIfTheEnclosingPolicyChangesDuringItsPrompt
 	runner.requireExit(exitSuccess, "retention", "set", "--prefix", "a/legal/", "--keep", "forever")
 	runner.requireExit(exitSuccess, "retention", "set", "--prefix", "a/", "--keep", "365d", "--yes")
 	var shortening commandResult
-	answer := delayedConfirmation(func() { shortening = runner.runWithInput("", "retention", "set", "--prefix", "a/", "--keep", "1h", "--yes") })
+	answer := delayedConfirmation(func() {
+		shortening = runner.runWithInput("", "retention", "set", "--prefix", "a/", "--keep", "1h", "--yes")
+	})
 	var output bytes.Buffer
 	exitCode := Run(slices.Concat([]string{"retention", "remove", "--prefix", "a/legal/"}, runner.globalArguments), answer, &output, &output)
 	require.Equal(t, exitSuccess, shortening.exitCode, shortening.stderr)
