@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func runCheckpoint(harness *Harness) {
 	for _, task := range selectSize(harness, []storageTask{taskRecovery, taskCheckpoint, taskCompaction, taskSnapshot}, []storageTask{taskCheckpoint}) {
 		harness.crashAtEveryOperation(task)
 	}
-	harness.crashDuringCrossShardPurges()
+	harness.crashDuringCrossShardPurges(workload.GetSplitKeys(config.Load, config.ShardCount))
 	harness.crashAtEveryPurgeStep()
 }
 
@@ -185,20 +186,17 @@ func (harness *Harness) interruptPurge(session *session, purge *workload.Write, 
 
 // crashDuringCrossShardPurges slows every sync, so that the steps of two-phase commit are far
 // apart, and kills leaders ever later within the time that a purge takes. The caller does not retry.
-func (harness *Harness) crashDuringCrossShardPurges() {
+func (harness *Harness) crashDuringCrossShardPurges(splitKeys [][]byte) {
 	harness.PrintProgress("killing leaders at successive steps of a cross-shard purge")
 	span := harness.Runner.GetHottestTenant()
+	harness.splitSpan(span, splitKeys)
 	startTime, outcome := harness.startSlowPurge(harness.Context, span)
 	harness.RequireNoError(<-outcome, "purge across shards")
 	purgeTime, roundCount := time.Since(startTime), selectSize(harness, 36, 6)
 	harness.RecordMetric("slowed_purge_ms", convertToMilliseconds(purgeTime))
 	var unknownCount, acknowledgedCount int
 	for round := range roundCount {
-		home, homeShard := harness.FindLeader(span.Start)
-		participant, participantShard := harness.FindLeader(span.End)
-		if homeShard.Id == participantShard.Id {
-			harness.Abort("the hottest tenant lies within shard %d", homeShard.Id)
-		}
+		home, participant := harness.splitSpan(span, splitKeys)
 		ctx, cancel := context.WithCancel(harness.Context)
 		_, outcome := harness.startSlowPurge(ctx, span)
 		harness.Sleep(purgeTime * 5 / 4 * time.Duration(round) / time.Duration(roundCount))
@@ -214,6 +212,26 @@ func (harness *Harness) crashDuringCrossShardPurges() {
 	}
 	harness.ExpectTimedAtLeast("interrupted_purge_count", float64(unknownCount), float64(roundCount/3))
 	harness.RecordMetric("acknowledged_purge_count", float64(acknowledgedCount))
+}
+
+// splitSpan returns the leaders of two shards at the ends of span. Erasure merges away a bound whose rows were purged,
+// so it splits span again, at the one of splitKeys that lies inside it.
+func (harness *Harness) splitSpan(span client.Span, splitKeys [][]byte) (first, last *local.Node) {
+	index := slices.IndexFunc(splitKeys, func(key []byte) bool { return bytes.Compare(span.Start, key) < 0 && bytes.Compare(key, span.End) < 0 })
+	if index < 0 {
+		harness.Abort("no split key lies within the hottest tenant")
+	}
+	harness.WaitUntil("the hottest tenant has two shards", recoveryTimeout, func() error {
+		var firstShard, lastShard *pb.ShardDescriptor
+		first, firstShard = harness.FindLeader(span.Start)
+		last, lastShard = harness.FindLeader(span.End)
+		if firstShard.Id != lastShard.Id {
+			return nil
+		}
+		_, err := pb.NewFleetClient(harness.Connection).SplitShard(harness.Context, &pb.SplitShardRequest{Key: splitKeys[index]})
+		return errors.Join(fmt.Errorf("it lies within shard %d", firstShard.Id), err)
+	})
+	return first, last
 }
 
 func (harness *Harness) startSlowPurge(ctx context.Context, span client.Span) (time.Time, <-chan error) {
