@@ -58,6 +58,47 @@ func TestChangeFilesContinueAfterAStopThatOutlastsTheHistory(t *testing.T) {
 	}
 }
 
+func TestChangeFilesContinueAfterAQuorumLossThatOutlastsTheHistory(t *testing.T) {
+	const history = 30 * time.Second
+	for _, outage := range []time.Duration{history / 6, 3 * history} {
+		t.Run(fmt.Sprint("the quorum returns after ", outage), func(t *testing.T) {
+			t.Parallel()
+			source := startConfiguredBackupCluster(t, func(parameters *parameters) {
+				parameters.historyDuration, parameters.erasureDeadline = history, 5*history
+			})
+			requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+			source.waitForCoverage(source.putRow())
+			source.runFor(2 * history)
+			source.failFiles("bases/")
+			survivor := source.machines[0]
+			source.transferLeader(firstShard, survivor)
+			source.putKeys(1, 8)
+			for _, stopped := range source.machines[1:] {
+				stopped.powerOff(outage)
+			}
+			source.runFor(outage)
+			source.failFiles("") // The first GC threshold races with the first change file. This decides the race.
+			source.runFor(5 * time.Second)
+			source.failFiles("bases/")
+			require.Same(t, survivor, source.findLeadingMachine(firstShard))
+			source.putKeys(2, 9)
+			source.runFor(2 * maxBackupLag)
+
+			var expectation assert.TestingT = t
+			if outage > history {
+				expectation = knownbug.ExpectFailure(t, "quorum-loss-leaves-backup-gap")
+			}
+			target := source.startNextCluster()
+			if err := target.tryRestore(new(pb.RestoreClusterRequest)); !assert.Nil(expectation, err) {
+				require.ErrorContains(t, err, "--allow-stale")
+				return
+			}
+			require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
+			require.Equal(t, source.scanAllRows(), target.scanAllRows())
+		})
+	}
+}
+
 // diskRollback describes a return of all voters of the data shard to disks that lack a write of the change files.
 type diskRollback struct {
 	// includesDirectory gives the directory old disks too, and no quorum. They are newer than the shard's by directoryCopyDelay.
@@ -65,6 +106,8 @@ type diskRollback struct {
 	directoryCopyDelay time.Duration
 	// losesSegments makes the ledger continue after the copies. Otherwise only the change files do.
 	losesSegments bool
+	// runLostOperations, unless it is nil, runs after the shard's disks are copied.
+	runLostOperations func(*backupCluster)
 }
 
 // startShardOnOldDisks returns a cluster whose data shard has served after rollback, and the commit timestamp of a lost write.
@@ -84,6 +127,9 @@ func startShardOnOldDisks(t *testing.T, rollback diskRollback) (_ *backupCluster
 
 	oldDisks := copyDisks(source.machines)
 	lostCommit = source.putKeys(2, 3)
+	if rollback.runLostOperations != nil {
+		rollback.runLostOperations(source)
+	}
 	if rollback.directoryCopyDelay > 0 {
 		source.runFor(rollback.directoryCopyDelay)
 		copy(oldDisks[3:], copyDisks(source.machines[3:]))
@@ -126,6 +172,20 @@ func TestShardThatHasServedOnOldDisksContinuesNoChangeFiles(t *testing.T) {
 			source.requireRestorableRows()
 		})
 	}
+}
+
+func TestPurgeIsGivenUpIfItsShardHasServedOnOldDisks(t *testing.T) {
+	var lost *pb.Purge
+	source, _ := startShardOnOldDisks(t, diskRollback{includesDirectory: true, losesSegments: true, runLostOperations: func(source *backupCluster) {
+		lost = source.commitWrite(source.makeKeyPurge("job", 1))
+		source.waitForLedger()
+	}})
+	source.recoverWithoutBases()
+	rows, refusal := source.scanRows(keyspan.Span{Start: makeKey(1), End: makeKey(2)}, 0)
+	require.Nil(t, refusal)
+	require.Len(t, rows, 1, "the recovery has lost the purge")
+	state := source.getPurgeState(source.machines[0], lost.Id)
+	assert.Equal(knownbug.ExpectFailure(t, "lost-purge-reported-erased"), pb.PurgeState_PURGE_STATE_GIVEN_UP.String(), state.String())
 }
 
 func TestSuccessorContinuesOnlyTheChangeFilesThatItsDirectoryKnows(t *testing.T) {
