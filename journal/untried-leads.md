@@ -15,7 +15,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A merge's source is erased before a quorum of the target has a checkpoint, beside voters of 0.9.0. | `store/replaced_shards.go` |
 | With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
 | A default read can have a write that a get on its home shard, outside the read, briefly lacks. | `coordinator/suspended_read.go` |
-| `kept_through` trusts a shard that has served on old disks, so a purge that it lost may not become `given_up`. | `recovery/` |
+| `CheckRetentionChange` takes `HasPolicy` from one shard, so the reset of a half-applied policy with a bound in a lost shard may be refused. | `coordinator/retention.go` |
 | With `--erasure-deadline` just above `--history`, a long stop of all nodes can leave a gap in the backups. Seen in the simulation. | `store/scheduler/erasure.go` |
 | `recordKeptPurges` trusts the pending purges of discarded logs, and of a parent whose split has moved them. | `recovery/plan.go` |
 | Purges that counted as kept had rows in 4 of 28 recoveries from old disks without witnesses, and in none of 52 with them. Seen. | `recovery/` |

@@ -649,3 +649,5 @@
 | [An idle shard's index made another shard's historical scans slow](idle-shard-drops-history.md) | open |
 | [A promotion and a merge waited for the visibility index](promotion-waits-for-disk.md) | fixed |
 | [`retention remove` removed rows that no preview had shown](retention-outer-policy-changes.md) | fixed |
+| [A purge that a recovery has lost becomes `erased`, while its rows stay readable](lost-purge-reported-erased.md) | open |
+| [A shard that has no quorum for longer than `--history` leaves a gap in the backups](quorum-loss-leaves-backup-gap.md) | open |
