@@ -46,7 +46,8 @@ Floors could resolve idle shards without entries. That was not built, because ne
 ## Wrong guesses
 
 Giving a stalled consumer a second before it lost its memory seemed generous but harmless. Forty of them took the budget in turns, and delayed a fast consumer by 3.2 s of virtual time.
-With 30 ms once the budget is exhausted, the delay is under 0.3 s. It is not zero: only a response reveals that a consumer has stalled.
+With 30 ms once the budget is exhausted, the delay is under 0.3 s. It is not zero: only a response reveals that a consumer has stalled. The same 30 ms
+[kept slow consumers from ever finishing a catch-up](bugs/feed-eviction-livelock.md), so they now apply only to feeds that are up to date.
 
 10,000 feeds seemed to fit in `--memory 8GiB`. Some never started, and the client retried them without an error. A feed must now start within the client's timeout.
 

@@ -98,7 +98,7 @@ func (feed *Feed) pollIdleCursors() {
 
 func (feed *Feed) sendPoll(node identity.NodeID, cursors []*feedpb.Cursor) {
 	options, releaseCursors := &feed.service.options, feed.holdCursors(cursors...)
-	maxBytes, releasePage := feed.service.reservePage(feed.pageBytes)
+	maxBytes, releasePage := feed.reservePage()
 	age, timeout := options.getAge(getLowestTimestamp(cursors)), pollTimeout
 	if age > maxRecentAge {
 		timeout = min(age, catchUpTimeout)
@@ -141,9 +141,10 @@ func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.P
 	switch {
 	case response.Error != nil:
 		feed.endWithFailure(response.Error)
-	case byteCount > 0 && feed.service.stats.BufferedBytes > options.MaxBufferedBytes: // The changes are read again.
+	case byteCount > 0 && !feed.admitChanges(byteCount): // The changes are read again.
 		release := feed.holdCursors(request.Cursors...)
-		options.Loop.Schedule(roundInterval/2, func() {
+		feed.pageBytes = 0
+		feed.waitForMemory(byteCount, func() {
 			release()
 			feed.isBehind = true
 			feed.addIdleCursors(request.Cursors...)

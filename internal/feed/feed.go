@@ -60,9 +60,13 @@ type Feed struct {
 	// pageBytes is the size that a poll asks for. It follows the responses, so that an idle feed reserves no memory.
 	pageBytes int
 	// queue has the encoded changes that the consumer has not been given.
-	queue         [][]byte
-	bufferedBytes int
-	sendTime      time.Duration
+	queue                        [][]byte
+	bufferedBytes, reservedBytes int
+	sendTime                     time.Duration
+	// waitSequence is zero unless the feed waits for memory.
+	startSequence, waitSequence uint64
+	// isRecent is set if resolved was at most maxRecentAge old at sendTime.
+	isRecent bool
 
 	isSending, isScheduled, isBehind, needsHeartbeat, hasEnded bool
 }
@@ -71,7 +75,7 @@ type Feed struct {
 func (service *Service) StartFeed(user string, request *pb.WatchRequest, consumer Consumer) *Feed {
 	feed := &Feed{
 		service: service, consumer: consumer, index: len(service.feeds), until: cmp.Or(hlc.Timestamp(request.UntilTimestamp), hlc.MaxTimestamp),
-		silenceTimes: map[string]time.Duration{},
+		silenceTimes: map[string]time.Duration{}, startSequence: service.takeSequence(),
 		scan: &pb.Request{
 			Principal: user, Scan: &pb.ScanRequest{Span: request.Span, ReadTimestamp: request.FromTimestamp, Limit: 1, KeysOnly: true},
 		},
@@ -237,6 +241,7 @@ func (feed *Feed) sendNextResponse() {
 		return
 	}
 	feed.isSending, feed.needsHeartbeat, feed.sendTime = true, false, options.Loop.GetMonotonicTime()
+	feed.isRecent = options.getAge(feed.resolved) <= maxRecentAge
 	feed.consumer.Send(response, func() {
 		feed.isSending = false
 		if !feed.hasEnded {

@@ -25,9 +25,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 )
 
-// stalledSendTime is how long a consumer may take for one response once the feeds use half of their memory.
-const stalledSendTime = time.Second
-
 var pollMethod = rpc.NewMethod[feedpb.PollRequest, feedpb.PollResponse](104)
 
 // Options configures a Service.
@@ -63,9 +60,12 @@ type Service struct {
 	options Options
 	feeds   []*Feed
 	stats   Stats
-	// reservedBytes is what the unanswered polls may return beyond minPageBytes.
+	// reservedBytes is what the unanswered polls may return beyond the smallest page.
 	reservedBytes    int
 	nextEvictionTime time.Duration
+	memoryWaiters    []memoryWaiter
+	// lastSequence orders the starts of feeds, and those of their waits for memory.
+	lastSequence uint64
 	// leaderSearches has the callbacks that wait for the leader of the shard that starts at each key.
 	leaderSearches map[string][]func()
 }
@@ -108,36 +108,6 @@ func (service *Service) GetStats() Stats {
 		}
 	}
 	return stats
-}
-
-// reservePage returns the size limit of a poll, which is at most desiredBytes. The caller releases it when the poll ends.
-func (service *Service) reservePage(desiredBytes int) (maxBytes int, release func()) {
-	limit := service.options.MaxBufferedBytes
-	baseBytes := min(minPageBytes, 1+limit/4)
-	extraBytes := max(0, min(desiredBytes-baseBytes, (limit-service.stats.BufferedBytes-service.reservedBytes)/8))
-	service.reservedBytes += extraBytes
-	return baseBytes + extraBytes, func() { service.reservedBytes -= extraBytes }
-}
-
-// evictStalledFeeds ends the feeds whose consumers take nothing, once half of the memory is used. When all of it is,
-// the other feeds wait, so a consumer has only half a round.
-func (service *Service) evictStalledFeeds() {
-	now, limit := service.options.Loop.GetMonotonicTime(), service.options.MaxBufferedBytes
-	if service.stats.BufferedBytes <= limit/2 || now < service.nextEvictionTime {
-		return
-	}
-	service.nextEvictionTime = now + roundInterval/4
-	timeout := stalledSendTime
-	if service.stats.BufferedBytes > limit {
-		timeout = roundInterval / 2
-	}
-	for _, feed := range slices.Clone(service.feeds) {
-		if feed.isSending && feed.bufferedBytes > 0 && now-feed.sendTime >= timeout {
-			service.stats.EvictedCount++
-			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-				"the consumer has not taken %d bytes of changes, and the node's feeds are near their limit of %d", feed.bufferedBytes, limit))
-		}
-	}
 }
 
 func (service *Service) findShardStart(key []byte) string {
