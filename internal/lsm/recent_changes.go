@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
@@ -46,9 +47,12 @@ func (buffer *writeBuffer) listRecordsAfter(timestamp hlc.Timestamp, maxCount in
 type RecentChanges struct {
 	view *View
 	// records are in the order of their entries.
-	records  [][]byte
-	entry    table.Entry
-	versions keyVersions
+	records [][]byte
+	// nextIndex and after belong to the window that is being read.
+	nextIndex int
+	after     hlc.Timestamp
+	entry     table.Entry
+	versions  keyVersions
 }
 
 // ListRecentChanges returns nil if a table has a version above after, or if a write buffer has more than about maxCount.
@@ -82,16 +86,32 @@ func compareEncodedRecords(left, right []byte) int {
 
 // ReadChanges is View.ReadChanges for a window whose After is at least that of ListRecentChanges. The error is always nil.
 func (recent *RecentChanges) ReadChanges(window ChangeWindow, maxBytes int, visitor ChangeVisitor) (ChangeWindow, error) {
-	index := sort.Search(len(recent.records), func(index int) bool {
+	recent.nextIndex = sort.Search(len(recent.records), func(index int) bool {
 		return bytes.Compare(table.GetRecordKey(recent.records[index]), window.Span.Start) >= 0
 	})
-	nextEntry := func() *table.Entry {
-		if index == len(recent.records) {
-			return nil
-		}
-		recent.entry.DecodeRecord(recent.records[index])
-		index++
-		return &recent.entry
+	recent.after = window.After
+	return recent.view.visitChanges(window, maxBytes, recent, &recent.versions, visitor), nil
+}
+
+func (recent *RecentChanges) nextEntry() *table.Entry {
+	if recent.nextIndex == len(recent.records) {
+		return nil
 	}
-	return recent.view.visitChanges(window, maxBytes, nextEntry, &recent.versions, visitor), nil
+	recent.entry.DecodeRecord(recent.records[recent.nextIndex])
+	recent.nextIndex++
+	return &recent.entry
+}
+
+func (recent *RecentChanges) listOldestFirst(key []byte) iter.Seq[*table.Entry] {
+	return func(yield func(*table.Entry) bool) {
+		endIndex := sort.Search(len(recent.records), func(index int) bool {
+			order := bytes.Compare(table.GetRecordKey(recent.records[index]), key)
+			return order > 0 || order == 0 && table.GetRecordTimestamp(recent.records[index]) <= recent.after
+		})
+		for _, record := range slices.Backward(recent.records[:endIndex]) {
+			if recent.entry.DecodeRecord(record); !bytes.Equal(recent.entry.Key, key) || !yield(&recent.entry) {
+				return
+			}
+		}
+	}
 }
