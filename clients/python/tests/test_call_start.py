@@ -178,44 +178,66 @@ def test_read_of_an_idle_shard_does_not_lower_the_start_of_a_feed(node: Node, mo
     assert asyncio.run(read_start()) == TIMESTAMP + 5
 
 
-def test_closed_feed_releases_the_calls_that_wait_for_its_start(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
-    is_finished = threading.Event()
+@pytest.fixture
+def feed_release(monkeypatch: pytest.MonkeyPatch) -> Iterator[threading.Event]:
+    """No feed starts until the event is set."""
+    release = threading.Event()
 
     def open_feed(*_: object) -> Iterator[list[tidemark.ResolvedEvent]]:
-        is_finished.wait(120)
+        release.wait(120)
         yield [tidemark.ResolvedEvent(TIMESTAMP, 7)]
 
+    monkeypatch.setattr(Client, "_open_feed", open_feed)
+    yield release
+    release.set()
+
+
+@pytest.mark.usefixtures("feed_release")
+@pytest.mark.parametrize("is_iterated", [False, True])
+def test_closed_feed_releases_the_calls_that_wait_for_its_start(node: Node, is_iterated: bool) -> None:
     async def run_test() -> None:
         async with await aio.connect([node.address], timeout=20) as db:
             async with aclosing(db.watch(SPAN)) as events:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(anext(events), 0.1)
-            assert (await db.put(b"a/1", b"")).commit_timestamp == TIMESTAMP
+                waiting_put = asyncio.create_task(db.put(b"a/1", b""))
+                await asyncio.sleep(0)
+                if is_iterated:
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(anext(events), 0.1)
+            assert (await waiting_put).commit_timestamp == (await db.put(b"a/1", b"")).commit_timestamp == TIMESTAMP
 
-    monkeypatch.setattr(Client, "_open_feed", open_feed)
-    try:
-        asyncio.run(run_test())
-    finally:
-        is_finished.set()
+    asyncio.run(run_test())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/feed-start-blocks-client.md")
-def test_calls_that_wait_for_a_feed_delay_no_other_key(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
-    is_finished = threading.Event()
+def test_calls_that_wait_for_a_feed_delay_no_other_key(node: Node, feed_release: threading.Event) -> None:
+    async def read_rows(db: aio.Client) -> list[tidemark.Row]:
+        return [row async for row in db.scan(SPAN, limit=1000)]
 
-    def open_feed(*_: object) -> Iterator[list[tidemark.ResolvedEvent]]:
-        is_finished.wait(120)
-        yield [tidemark.ResolvedEvent(TIMESTAMP, 7)]
+    def list_data_methods() -> list[str]:
+        return sorted(method for _, method, _ in node.calls if method not in ("GetRoutes", "GetTimestamp"))
 
     async def run_test() -> None:
-        async with await aio.connect([node.address], timeout=120) as db, aclosing(db.watch(SPAN)):
-            waiting_put = asyncio.create_task(db.put(b"a/1", b""))
+        async with await aio.connect([node.address], timeout=120, cutoff_timeout=60) as db, aclosing(db.watch(SPAN)):
+            cancelled_put = asyncio.create_task(db.put(b"a/2", b""))
+            waiting_calls = asyncio.gather(db.put(b"a/1", b""), db.delete_range(SPAN), db.multi_get(iter([b"a/1"])), read_rows(db))
             await asyncio.sleep(0)
-            try:
-                await asyncio.wait_for(db.put(b"b/1", b""), 2)
-            finally:
-                is_finished.set()
-                await waiting_put
+            await asyncio.wait_for(db.put(b"b/1", b""), 20)
+            cancelled_put.cancel()
+            await db.put(b"b/2", b"")
+            assert list_data_methods() == ["Write"] * 2
+            feed_release.set()
+            await waiting_calls
+            assert list_data_methods() == ["MultiGet", "Scan"] + ["Write"] * 4
 
-    monkeypatch.setattr(Client, "_open_feed", open_feed)
     asyncio.run(run_test())
+
+
+@pytest.mark.usefixtures("feed_release")
+def test_purge_that_times_out_behind_a_feed_is_not_sent(node: Node) -> None:
+    async def run_test() -> None:
+        async with await aio.connect([node.address], timeout=3) as db, aclosing(db.watch(SPAN)):
+            with pytest.raises(tidemark.UnavailableError, match="has not started") as raised:
+                await db.delete_range(SPAN, cutoff=TIMESTAMP)
+            assert (raised.type, raised.value.cutoff) == (tidemark.UnavailableError, TIMESTAMP)
+
+    asyncio.run(run_test())
+    assert "Write" not in [method for _, method, _ in node.calls]

@@ -4,7 +4,7 @@ import { methods } from "./methods";
 /** The request for the default start of a feed. The client's later reads and writes of span wait for it, so that they cannot overtake it. */
 export interface FeedStart {
   span: kv.Span;
-  /** It resolves once the start is fixed, or has failed. */
+  /** It resolves once the start is fixed or has failed, or the feed is closed. */
   finished: Promise<unknown>;
 }
 

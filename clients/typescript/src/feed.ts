@@ -109,12 +109,23 @@ export function startEvents(
 ): AsyncGenerator<FeedEvent, void> {
   const probe = readEvents(connection, binding, { ...request }, signal);
   const firstEvent = probe.next().finally(() => probe.return());
+  let onClose = (): void => {};
+  const closed = new Promise<void>((resolve) => {
+    onClose = resolve;
+  });
   const finishStart = (): boolean => binding.feedStarts.delete(start);
   // The first iteration throws a failure.
-  const start: FeedStart = { span: request.span as kv.Span, finished: firstEvent.then(finishStart, finishStart) };
+  const start: FeedStart = { span: request.span as kv.Span, finished: Promise.race([firstEvent, closed]).then(finishStart, finishStart) };
   binding.feedStarts.add(start);
-  return (async function* () {
+  const events = (async function* () {
     request.fromTimestamp = (await firstEvent).value?.timestamp ?? 0n;
     yield* readEvents(connection, binding, request, signal);
   })();
+  // A finally clause runs neither before the first iteration nor during a pending one.
+  const closeEvents = events.return.bind(events);
+  events.return = (value) => {
+    onClose();
+    return closeEvents(value);
+  };
+  return events;
 }

@@ -1,10 +1,11 @@
 // Feeds over a scripted connection.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { Binding } from "../src/binding";
 import type { Connection } from "../src/connection";
-import { readEvents } from "../src/feed";
+import { readEvents, startEvents } from "../src/feed";
 import * as feed from "../src/generated/api/tidemarkpb/feed";
 import { Failure } from "../src/retry";
 
@@ -48,3 +49,19 @@ void test("a feed waits longer for a response that has timed out", async (contex
   }
   assert.deepEqual(timeouts, [6000, 6000, 12_000, 24_000, 6000]);
 });
+
+for (const isIterated of [false, true]) {
+  void test(`closing a feed ${isIterated ? "during" : "before"} its first iteration releases the calls that wait for its start`, async () => {
+    const binding = new Binding([7n]);
+    const connection = { timeoutMs: 50, readStream: () => [new Promise(() => {})] } as unknown as Connection;
+    const events = startEvents(connection, binding, feed.WatchRequest.create(), undefined);
+    if (isIterated) {
+      void events.next();
+    }
+    await setImmediate();
+    assert.equal(binding.feedStarts.size, 1);
+    void events.return();
+    await setImmediate();
+    assert.equal(binding.feedStarts.size, 0);
+  });
+}

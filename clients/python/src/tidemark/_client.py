@@ -33,6 +33,7 @@ from tidemark._errors import (
     UnavailableError,
 )
 from tidemark._feed import Event, flatten_events, read_events, start_events
+from tidemark._feed_start import FeedStart
 from tidemark._retention import RetentionPolicy, create_retention_request, decode_policy, encode_keep
 from tidemark._retry import AttemptError, HoldChange, Retry, Sequencer, SpanChange
 from tidemark._seals import Seal, join_seals
@@ -93,6 +94,8 @@ class Client:
         # Only a result of _bind_call has these. _queue_time is when the next request began to wait for a thread.
         self._call_binding: Binding | None = None
         self._queue_time: float | None = None
+        # The starts that were unfinished at _queue_time.
+        self._feed_starts: Sequence[FeedStart] = ()
         self._connection = Connection(
             [check_text("endpoint", endpoint) for endpoint in endpoints],
             credentials,
@@ -130,7 +133,8 @@ class Client:
 
     def _create_retry(self, binding: Binding | None = None) -> Retry:
         queue_time, self._queue_time = self._queue_time, None
-        return Retry(self._timeout - (0 if queue_time is None else time.monotonic() - queue_time), binding or self._get_binding())
+        timeout = self._timeout - (0 if queue_time is None else time.monotonic() - queue_time)
+        return Retry(timeout, binding or self._get_binding(), self._feed_starts)
 
     def put(self, key: Key, value: bytes) -> WriteResult:
         """Store value under key."""

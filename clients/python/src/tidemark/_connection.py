@@ -25,8 +25,8 @@ from tidemark._errors import (
     InvalidArgumentError,
     NotFoundError,
     TwoSuccessorsError,
-    UnavailableError,
 )
+from tidemark._feed_start import check_feed_starts
 from tidemark._retry import CLUSTER_MISMATCH, AttemptError, HoldChange, Retry, SpanChange
 from tidemark._stream import MAX_MESSAGE_BYTES
 from tidemark.proto import kv_pb2
@@ -187,9 +187,7 @@ class Connection:
         if len(encoded) > MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
-        for feed_start in retry.binding.feed_starts.copy():
-            if feed_start.overlaps_request(request) and not feed_start.is_finished.wait(retry.get_remaining_seconds()):
-                raise UnavailableError("the call was not sent, because a feed of its keys has not started")
+        check_feed_starts(retry.feed_starts, request)
         index, timeout_count = self._preferred_index, 0
         while True:
             self.check_open()

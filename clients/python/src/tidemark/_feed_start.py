@@ -1,9 +1,13 @@
 """The start of a feed whose call cannot wait for it."""
 
-import threading
+import asyncio
+from collections.abc import Sequence
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
 
 from google.protobuf.message import Message
 
+from tidemark._errors import UnavailableError
 from tidemark.proto import kv_pb2
 
 
@@ -12,8 +16,13 @@ class FeedStart:
 
     def __init__(self, span: kv_pb2.Span) -> None:
         self._span = span
-        # It is set once the start is fixed, or has failed.
-        self.is_finished = threading.Event()
+        # It is done once the start is fixed or has failed, or the feed is closed.
+        self.finished: Future[None] = Future()
+        self.finished.set_running_or_notify_cancel()  # A waiter cannot cancel a running future.
+
+    def release_calls(self) -> None:
+        with suppress(InvalidStateError):
+            self.finished.set_result(None)
 
     def overlaps_request(self, request: Message) -> bool:
         spans: list[kv_pb2.Span] = []
@@ -34,3 +43,27 @@ class FeedStart:
 
     def _overlaps_span(self, start: bytes, end: bytes) -> bool:
         return (not end or self._span.start < end) and (not self._span.end or start < self._span.end)
+
+
+class FeedStartPendingError(UnavailableError):
+    """Ends a call before its first read or write, so that it can wait for starts without a thread, and then run again."""
+
+    def __init__(self, starts: Sequence[FeedStart]) -> None:
+        super().__init__("the call was not sent, because a feed of its keys has not started")
+        self._starts = starts
+
+    async def wait_for_starts(self, timeout: float) -> None:
+        try:
+            async with asyncio.timeout(timeout):
+                for start in self._starts:
+                    await asyncio.wrap_future(start.finished)
+        except TimeoutError:
+            error = UnavailableError(*self.args)
+            error.cutoff = self.cutoff
+            raise error from None
+
+
+def check_feed_starts(starts: Sequence[FeedStart], request: Message) -> None:
+    """Raise FeedStartPendingError if request must wait for any of starts."""
+    if pending := [start for start in starts if not start.finished.done() and start.overlaps_request(request)]:
+        raise FeedStartPendingError(pending)

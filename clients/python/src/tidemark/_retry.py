@@ -5,11 +5,12 @@ import secrets
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from tidemark import _errors
 from tidemark._binding import Binding
+from tidemark._feed_start import FeedStart
 from tidemark.proto import kv_pb2, purges_pb2, retention_pb2
 
 # The fenced changes. Those of a span also have a request ID.
@@ -63,8 +64,8 @@ class AttemptError(Exception):
 class Retry:
     """The retry state of one call."""
 
-    def __init__(self, timeout: float, binding: Binding) -> None:
-        self.binding = binding
+    def __init__(self, timeout: float, binding: Binding, feed_starts: Sequence[FeedStart] = ()) -> None:
+        self.binding, self.feed_starts = binding, feed_starts
         self.may_have_applied = False
         self.has_retryable_failure = False
         # Set after a failure that can follow the claim of a purge's name.

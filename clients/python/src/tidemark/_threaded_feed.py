@@ -1,9 +1,10 @@
 """A feed that a thread reads for an event loop."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Generator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import datetime
+from typing import Any
 
 from tidemark._binding import Binding
 from tidemark._feed import Event
@@ -27,14 +28,17 @@ class ThreadedFeed:
 
         def finish_start() -> None:
             binding.feed_starts.discard(start)
-            start.is_finished.set()
+            start.release_calls()
 
         binding.feed_starts.add(start)
         self._start = self._executor.submit(_fetch_start, self._open_feed)
         self._start.add_done_callback(lambda _: finish_start())
         self._finish_start = finish_start
 
-    async def read_events(self) -> AsyncGenerator[Event, None]:
+    def read_events(self) -> AsyncGenerator[Event, None]:
+        return _ClosingGenerator(self._generate_events(), self._finish_start)
+
+    async def _generate_events(self) -> AsyncGenerator[Event, None]:
         responses = None
         try:
             if self._start is not None:
@@ -48,6 +52,27 @@ class ThreadedFeed:
             if responses is not None:
                 self._executor.submit(responses.close)
             self._executor.shutdown(wait=False)
+
+
+class _ClosingGenerator(AsyncGenerator[Event, None]):
+    """Calls on_close when events is closed. A generator that has not been iterated would not run its finally clause."""
+
+    def __init__(self, events: AsyncGenerator[Event, None], on_close: Callable[[], None]) -> None:
+        self._events, self._on_close = events, on_close
+
+    def __anext__(self) -> Coroutine[Any, Any, Event]:
+        return self._events.__anext__()
+
+    def asend(self, value: None) -> Coroutine[Any, Any, Event]:
+        return self._events.asend(value)
+
+    def athrow(self, *arguments: Any) -> Coroutine[Any, Any, Event]:
+        self._on_close()
+        return self._events.athrow(*arguments)
+
+    def aclose(self) -> Coroutine[Any, Any, None]:
+        self._on_close()
+        return self._events.aclose()
 
 
 def _read_response(responses: Generator[list[Event], None, None]) -> list[Event] | None:

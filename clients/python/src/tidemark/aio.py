@@ -5,7 +5,7 @@ import copy
 import functools
 import math
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import islice
@@ -18,9 +18,9 @@ from tidemark._client import Client as SynchronousClient
 from tidemark._cutoff_batcher import CutoffBatcher
 from tidemark._errors import OverloadedError, TidemarkError
 from tidemark._feed import Event
-from tidemark._feed_start import FeedStart
+from tidemark._feed_start import FeedStart, FeedStartPendingError
 from tidemark._threaded_feed import ThreadedFeed
-from tidemark._types import Row, Span, WriteResult, check_type, encode_span
+from tidemark._types import Key, MultiGetResult, Row, Span, WriteResult, check_type, encode_span
 from tidemark.proto import kv_pb2, purges_pb2
 
 __all__ = ["Client", "connect"]
@@ -81,7 +81,6 @@ class Client:
     add = _convert_method(SynchronousClient.add)
     get = _convert_method(SynchronousClient.get)
     get_counter = _convert_method(SynchronousClient.get_counter)
-    multi_get = _convert_method(SynchronousClient.multi_get)
     count_rows = _convert_method(SynchronousClient.count_rows)
     get_usage = _convert_method(SynchronousClient.get_usage)
     scan_page = _convert_method(SynchronousClient.scan_page)
@@ -99,6 +98,11 @@ class Client:
     set_retention = _convert_method(SynchronousClient.set_retention)
     remove_retention = _convert_method(SynchronousClient.remove_retention)
     list_retention = _convert_method(SynchronousClient.list_retention)
+
+    async def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
+        """See tidemark.Client.multi_get."""
+        bound, repeatable_keys = self._client._bind_call(), list(keys) if isinstance(keys, Iterator) else keys
+        return await self._run_call(lambda: bound.multi_get(repeatable_keys, read_timestamp=read_timestamp, strict=strict), bound)
 
     # The next three are not `async def`: cutoff_timeout counts from the call, however late its coroutine runs.
 
@@ -152,10 +156,16 @@ class Client:
     ) -> AsyncGenerator[Row, None]:
         """Iterate over span, or its first limit rows, at one timestamp."""
         bound = self._client._bind_call()
-        pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
-        while (rows := await self._run_call(lambda: next(pages, None), bound)) is not None:
+
+        def read_first_page() -> tuple[list[Row] | None, Iterator[list[Row]]]:
+            pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+            return next(pages), pages
+
+        rows, pages = await self._run_call(read_first_page, bound)
+        while rows is not None:
             for row in rows:
                 yield row
+            rows = await self._run_call(lambda: next(pages, None), bound, is_repeatable=False)
 
     def watch(
         self,
@@ -181,7 +191,7 @@ class Client:
         """See tidemark.Client.list_purges."""
         bound = self._client._bind_call()
         purges = bound.list_purges(span, committed_after=committed_after)
-        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL)), bound):
+        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL)), bound, is_repeatable=False):
             for purge in page:
                 yield purge
 
@@ -198,20 +208,33 @@ class Client:
         bound: SynchronousClient | None = None,
         executor: ThreadPoolExecutor | None = None,
         queue_time: float | None = None,
+        *,
+        is_repeatable: bool = True,
     ) -> _Result:
-        """The first request that call makes through bound has its timeout from queue_time, by default now."""
-        self._client._connection.check_open()
+        """The first request that call makes through bound has its timeout from queue_time, by default now.
+
+        A repeatable call waits for the starts of the feeds of its keys, and then runs a second time.
+        """
         timeout, queue_time = self._client._timeout, queue_time or time.monotonic()
         deadline = queue_time + timeout - min(timeout / 10, _MIN_ATTEMPT_SECONDS)
-        if bound is not None:
-            bound._queue_time = queue_time
 
         def run_unless_expired() -> _Result:
             if time.monotonic() > deadline:
                 raise OverloadedError(f"the call was not sent, because {_MAX_THREAD_COUNT} others were in progress for {timeout} s")
             return call()
 
-        return await asyncio.wrap_future((executor or self._executor).submit(run_unless_expired))
+        def submit_call(feed_starts: Sequence[FeedStart]) -> asyncio.Future[_Result]:
+            self._client._connection.check_open()
+            if bound is not None:
+                bound._queue_time, bound._feed_starts = queue_time, feed_starts
+            return asyncio.wrap_future((executor or self._executor).submit(run_unless_expired))
+
+        try:
+            return await submit_call(tuple(bound._get_binding().feed_starts.copy()) if bound is not None and is_repeatable else ())
+        except FeedStartPendingError as error:
+            pending = error
+        await pending.wait_for_starts(deadline - time.monotonic())
+        return await submit_call(())
 
 
 def _convert_constructor(create_client: Callable[_Parameters, SynchronousClient]) -> Callable[_Parameters, Coroutine[Any, Any, Client]]:
