@@ -7,7 +7,7 @@ const (
 	// FirstClusterVersion is that of every cluster that was created before gates existed.
 	FirstClusterVersion = 1
 	// LatestClusterVersion is the highest version of a Gate.
-	LatestClusterVersion = 5
+	LatestClusterVersion = 6
 )
 
 // Gate names a behavior or format that an earlier release lacks. Its value is the first cluster version that has it.
@@ -80,6 +80,8 @@ const (
 	PolicyAuthors Gate = 5
 	// InnerPolicyFences makes the removal of an inner policy outdate the fence of a change that shortens a retention.
 	InnerPolicyFences Gate = 5
+	// LogGaps makes a shard record the time that each recovery election skips, and pass it on to recovery plans and backup files.
+	LogGaps Gate = 6
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -136,6 +138,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.RecordExposure.foreign_prefix_length": EarlyExposure,
 	"tidemark.shard.v1.AdvanceGC.keeps_versions":             SuspendedGC,
 	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
+
+	"tidemark.shard.v1.Metadata.log_gaps":     LogGaps,
+	"tidemark.recovery.v1.ShardPlan.log_gaps": LogGaps,
 
 	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
 	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,

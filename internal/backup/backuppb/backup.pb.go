@@ -1201,9 +1201,11 @@ type Run struct {
 	StartTimestamp uint64 `protobuf:"fixed64,5,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	EndTimestamp   uint64 `protobuf:"fixed64,6,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	// Set only in a base.
-	RowCount      uint64 `protobuf:"varint,7,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	RowBytes      uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
-	FileBytes     uint64 `protobuf:"varint,9,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	RowCount  uint64 `protobuf:"varint,7,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowBytes  uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	FileBytes uint64 `protobuf:"varint,9,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// Those of its pieces. In a base: those of its shard that contain end_timestamp.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,10,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1301,13 @@ func (x *Run) GetFileBytes() uint64 {
 		return x.FileBytes
 	}
 	return 0
+}
+
+func (x *Run) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
 }
 
 // StreamExpiry removes the files of a stream up to sequence. None of their pieces ends above end_timestamp.
@@ -1415,9 +1424,11 @@ type Piece struct {
 	StartTimestamp uint64                 `protobuf:"fixed64,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	EndTimestamp   uint64                 `protobuf:"fixed64,3,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	// Its blocks, within the file's payload.
-	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset    uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Checksum  uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// In a piece of changes: the bounds of its shard's gaps that overlap its time.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,7,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1503,13 @@ func (x *Piece) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Piece) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
 }
 
 var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
@@ -1588,7 +1606,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\fChangeStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
-	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"\xb7\x02\n" +
+	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"\xed\x02\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -1599,13 +1617,15 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\trow_count\x18\a \x01(\x04R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\t \x01(\x04R\tfileBytes\"g\n" +
+	"file_bytes\x18\t \x01(\x04R\tfileBytes\x124\n" +
+	"\blog_gaps\x18\n" +
+	" \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\"g\n" +
 	"\fStreamExpiry\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\">\n" +
 	"\tFileIndex\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06pieces\"\xcf\x01\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06pieces\"\x85\x02\n" +
 	"\x05Piece\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12#\n" +
@@ -1613,7 +1633,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\x06R\bchecksumB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
+	"\blog_gaps\x18\a \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGapsB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_backup_proto_rawDescOnce sync.Once
@@ -1659,6 +1680,7 @@ var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*tidemarkpb.Row)(nil),             // 27: tidemark.v1.Row
 	(*tidemarkpb.StaleSpan)(nil),       // 28: tidemark.v1.StaleSpan
 	(*tidemarkpb.Span)(nil),            // 29: tidemark.v1.Span
+	(*shardpb.LogGap)(nil),             // 30: tidemark.shard.v1.LogGap
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
@@ -1696,13 +1718,15 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	28, // 32: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
 	26, // 33: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
 	29, // 34: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	20, // 35: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	29, // 36: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	30, // 35: tidemark.backup.v1.Run.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	20, // 36: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	29, // 37: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	30, // 38: tidemark.backup.v1.Piece.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }

@@ -670,6 +670,8 @@ type Contents struct {
 	UncommittedPurges []string `protobuf:"bytes,5,rep,name=uncommitted_purges,json=uncommittedPurges,proto3" json:"uncommitted_purges,omitempty"`
 	// As in the shard's Metadata, with those of the unapplied loads.
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
+	// As in the shard's Metadata, with those of the unapplied entries.
+	LogGaps []*shardpb.LogGap `protobuf:"bytes,7,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	// The committed entries have resolved the shard's part of every write that committed at or below this timestamp.
 	// Release 0.10.0 sets it only for a system shard.
 	ResolvedTimestamp uint64 `protobuf:"fixed64,20,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
@@ -747,6 +749,13 @@ func (x *Contents) GetUncommittedPurges() []string {
 func (x *Contents) GetUndonePurgeIds() []string {
 	if x != nil {
 		return x.UndonePurgeIds
+	}
+	return nil
+}
+
+func (x *Contents) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
 	}
 	return nil
 }
@@ -1006,8 +1015,10 @@ type ShardPlan struct {
 	UndoneEvictionBound uint64 `protobuf:"fixed64,10,opt,name=undone_eviction_bound,json=undoneEvictionBound,proto3" json:"undone_eviction_bound,omitempty"`
 	// Of a data shard: the predecessor and the successor have the same writes through this timestamp, or it is zero.
 	ResolvedThrough uint64 `protobuf:"fixed64,11,opt,name=resolved_through,json=resolvedThrough,proto3" json:"resolved_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of a data shard: neither kept_through nor resolved_through counts for these.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,12,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardPlan) Reset() {
@@ -1115,6 +1126,13 @@ func (x *ShardPlan) GetResolvedThrough() uint64 {
 		return x.ResolvedThrough
 	}
 	return 0
+}
+
+func (x *ShardPlan) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
 }
 
 // NodeState is the file "recovery" of a data directory.
@@ -1253,14 +1271,15 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12:\n" +
-	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\xe7\x02\n" +
+	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\x9d\x03\n" +
 	"\bContents\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x12'\n" +
 	"\x0fprepared_purges\x18\x02 \x03(\tR\x0epreparedPurges\x12%\n" +
 	"\x0epending_purges\x18\x03 \x03(\tR\rpendingPurges\x12/\n" +
 	"\x13committed_timestamp\x18\x04 \x01(\x06R\x12committedTimestamp\x12-\n" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
-	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x12-\n" +
+	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x124\n" +
+	"\blog_gaps\x18\a \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\x12-\n" +
 	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
 	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xc4\x04\n" +
 	"\x04Plan\x12%\n" +
@@ -1282,7 +1301,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\ffreeze_token\x18\x02 \x01(\x06R\vfreezeToken\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
-	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\x9a\x04\n" +
+	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\"\xd0\x04\n" +
 	"\tShardPlan\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12(\n" +
 	"\x10kept_replica_ids\x18\x02 \x03(\x04R\x0ekeptReplicaIds\x12A\n" +
@@ -1297,7 +1316,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"keptPurges\x122\n" +
 	"\x15undone_eviction_bound\x18\n" +
 	" \x01(\x06R\x13undoneEvictionBound\x12)\n" +
-	"\x10resolved_through\x18\v \x01(\x06R\x0fresolvedThrough\"\xb7\x01\n" +
+	"\x10resolved_through\x18\v \x01(\x06R\x0fresolvedThrough\x124\n" +
+	"\blog_gaps\x18\f \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\"\xb7\x01\n" +
 	"\tNodeState\x120\n" +
 	"\x05plans\x18\x01 \x03(\v2\x1a.tidemark.recovery.v1.PlanR\x05plans\x12&\n" +
 	"\x0fis_plan_pending\x18\x02 \x01(\bR\risPlanPending\x12!\n" +
@@ -1335,7 +1355,8 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*tidemarkpb.NodeAddress)(nil),     // 12: tidemark.v1.NodeAddress
 	(*tidemarkpb.ShardDescriptor)(nil), // 13: tidemark.v1.ShardDescriptor
 	(*shardpb.Command)(nil),            // 14: tidemark.shard.v1.Command
-	(*shardpb.Split)(nil),              // 15: tidemark.shard.v1.Split
+	(*shardpb.LogGap)(nil),             // 15: tidemark.shard.v1.LogGap
+	(*shardpb.Split)(nil),              // 16: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	8,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
@@ -1352,22 +1373,24 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	7,  // 11: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
 	14, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
 	7,  // 13: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	9,  // 14: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	10, // 15: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
-	4,  // 16: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	13, // 17: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 18: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	2,  // 19: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	15, // 20: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	8,  // 21: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	1,  // 22: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
-	0,  // 23: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	3,  // 24: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	9,  // 15: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	10, // 16: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	4,  // 17: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	13, // 18: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 19: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	2,  // 20: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	16, // 21: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	15, // 22: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	8,  // 23: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	1,  // 24: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 25: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	3,  // 26: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
