@@ -82,6 +82,8 @@ const (
 	InnerPolicyFences Gate = 5
 	// LogGaps makes a shard record the time that each recovery election skips, and pass it on to recovery plans and backup files.
 	LogGaps Gate = 6
+	// LoggedClockOffsets makes a shard log its leader's clock offset before a write, unless the directory has it.
+	LoggedClockOffsets Gate = 6
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
@@ -144,6 +146,9 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
 	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
+
+	"tidemark.shard.v1.Command.change_clock_offsets": LoggedClockOffsets,
+	"tidemark.shard.v1.Metadata.clock_offsets":       LoggedClockOffsets,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
