@@ -672,6 +672,8 @@ type Contents struct {
 	UndonePurgeIds []string `protobuf:"bytes,6,rep,name=undone_purge_ids,json=undonePurgeIds,proto3" json:"undone_purge_ids,omitempty"`
 	// As in the shard's Metadata, with those of the unapplied entries.
 	LogGaps []*shardpb.LogGap `protobuf:"bytes,7,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
+	// The home key of each of pending_purges. Release 0.11.0 omits them, and a log without a checkpoint may lack some.
+	HomeKeys map[string][]byte `protobuf:"bytes,8,rep,name=home_keys,json=homeKeys,proto3" json:"home_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The committed entries have resolved the shard's part of every write that committed at or below this timestamp.
 	// Release 0.10.0 sets it only for a system shard.
 	ResolvedTimestamp uint64 `protobuf:"fixed64,20,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
@@ -756,6 +758,13 @@ func (x *Contents) GetUndonePurgeIds() []string {
 func (x *Contents) GetLogGaps() []*shardpb.LogGap {
 	if x != nil {
 		return x.LogGaps
+	}
+	return nil
+}
+
+func (x *Contents) GetHomeKeys() map[string][]byte {
+	if x != nil {
+		return x.HomeKeys
 	}
 	return nil
 }
@@ -1271,7 +1280,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12:\n" +
-	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\x9d\x03\n" +
+	"\bcontents\x18\x03 \x01(\v2\x1e.tidemark.recovery.v1.ContentsR\bcontents\"\xa5\x04\n" +
 	"\bContents\x12+\n" +
 	"\x11highest_timestamp\x18\x01 \x01(\x06R\x10highestTimestamp\x12'\n" +
 	"\x0fprepared_purges\x18\x02 \x03(\tR\x0epreparedPurges\x12%\n" +
@@ -1279,9 +1288,13 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x13committed_timestamp\x18\x04 \x01(\x06R\x12committedTimestamp\x12-\n" +
 	"\x12uncommitted_purges\x18\x05 \x03(\tR\x11uncommittedPurges\x12(\n" +
 	"\x10undone_purge_ids\x18\x06 \x03(\tR\x0eundonePurgeIds\x124\n" +
-	"\blog_gaps\x18\a \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\x12-\n" +
+	"\blog_gaps\x18\a \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\x12I\n" +
+	"\thome_keys\x18\b \x03(\v2,.tidemark.recovery.v1.Contents.HomeKeysEntryR\bhomeKeys\x12-\n" +
 	"\x12resolved_timestamp\x18\x14 \x01(\x06R\x11resolvedTimestamp\x12%\n" +
-	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\"\xc4\x04\n" +
+	"\x0ehighest_cutoff\x18\x15 \x01(\x06R\rhighestCutoff\x1a;\n" +
+	"\rHomeKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc4\x04\n" +
 	"\x04Plan\x12%\n" +
 	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\x126\n" +
@@ -1338,7 +1351,7 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: tidemark.recovery.v1.Request
 	(*Run)(nil),                        // 1: tidemark.recovery.v1.Run
@@ -1352,45 +1365,47 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*Member)(nil),                     // 9: tidemark.recovery.v1.Member
 	(*ShardPlan)(nil),                  // 10: tidemark.recovery.v1.ShardPlan
 	(*NodeState)(nil),                  // 11: tidemark.recovery.v1.NodeState
-	(*tidemarkpb.NodeAddress)(nil),     // 12: tidemark.v1.NodeAddress
-	(*tidemarkpb.ShardDescriptor)(nil), // 13: tidemark.v1.ShardDescriptor
-	(*shardpb.Command)(nil),            // 14: tidemark.shard.v1.Command
-	(*shardpb.LogGap)(nil),             // 15: tidemark.shard.v1.LogGap
-	(*shardpb.Split)(nil),              // 16: tidemark.shard.v1.Split
+	nil,                                // 12: tidemark.recovery.v1.Contents.HomeKeysEntry
+	(*tidemarkpb.NodeAddress)(nil),     // 13: tidemark.v1.NodeAddress
+	(*tidemarkpb.ShardDescriptor)(nil), // 14: tidemark.v1.ShardDescriptor
+	(*shardpb.Command)(nil),            // 15: tidemark.shard.v1.Command
+	(*shardpb.LogGap)(nil),             // 16: tidemark.shard.v1.LogGap
+	(*shardpb.Split)(nil),              // 17: tidemark.shard.v1.Split
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	8,  // 0: tidemark.recovery.v1.Request.plan:type_name -> tidemark.recovery.v1.Plan
 	1,  // 1: tidemark.recovery.v1.Request.run:type_name -> tidemark.recovery.v1.Run
 	8,  // 2: tidemark.recovery.v1.Report.plan:type_name -> tidemark.recovery.v1.Plan
-	12, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
+	13, // 3: tidemark.recovery.v1.Report.peers:type_name -> tidemark.v1.NodeAddress
 	5,  // 4: tidemark.recovery.v1.Report.logs:type_name -> tidemark.recovery.v1.Log
-	13, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
+	14, // 5: tidemark.recovery.v1.Report.routes:type_name -> tidemark.v1.ShardDescriptor
 	1,  // 6: tidemark.recovery.v1.Report.runs:type_name -> tidemark.recovery.v1.Run
 	4,  // 7: tidemark.recovery.v1.Report.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	13, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
+	14, // 8: tidemark.recovery.v1.Log.shard:type_name -> tidemark.v1.ShardDescriptor
 	2,  // 9: tidemark.recovery.v1.Log.term_starts:type_name -> tidemark.recovery.v1.Position
 	6,  // 10: tidemark.recovery.v1.Log.changes:type_name -> tidemark.recovery.v1.Change
 	7,  // 11: tidemark.recovery.v1.Log.contents:type_name -> tidemark.recovery.v1.Contents
-	14, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
+	15, // 12: tidemark.recovery.v1.Change.command:type_name -> tidemark.shard.v1.Command
 	7,  // 13: tidemark.recovery.v1.Change.contents:type_name -> tidemark.recovery.v1.Contents
-	15, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	9,  // 15: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
-	10, // 16: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
-	4,  // 17: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
-	13, // 18: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 19: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
-	2,  // 20: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
-	16, // 21: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
-	15, // 22: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	8,  // 23: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
-	1,  // 24: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
-	0,  // 25: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
-	3,  // 26: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 14: tidemark.recovery.v1.Contents.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	12, // 15: tidemark.recovery.v1.Contents.home_keys:type_name -> tidemark.recovery.v1.Contents.HomeKeysEntry
+	9,  // 16: tidemark.recovery.v1.Plan.members:type_name -> tidemark.recovery.v1.Member
+	10, // 17: tidemark.recovery.v1.Plan.shards:type_name -> tidemark.recovery.v1.ShardPlan
+	4,  // 18: tidemark.recovery.v1.Plan.roles:type_name -> tidemark.recovery.v1.SettingCopy
+	14, // 19: tidemark.recovery.v1.ShardPlan.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 20: tidemark.recovery.v1.ShardPlan.usable_entry:type_name -> tidemark.recovery.v1.Position
+	2,  // 21: tidemark.recovery.v1.ShardPlan.last_entry:type_name -> tidemark.recovery.v1.Position
+	17, // 22: tidemark.recovery.v1.ShardPlan.split:type_name -> tidemark.shard.v1.Split
+	16, // 23: tidemark.recovery.v1.ShardPlan.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	8,  // 24: tidemark.recovery.v1.NodeState.plans:type_name -> tidemark.recovery.v1.Plan
+	1,  // 25: tidemark.recovery.v1.NodeState.runs:type_name -> tidemark.recovery.v1.Run
+	0,  // 26: tidemark.recovery.v1.Recovery.Step:input_type -> tidemark.recovery.v1.Request
+	3,  // 27: tidemark.recovery.v1.Recovery.Step:output_type -> tidemark.recovery.v1.Report
+	27, // [27:28] is the sub-list for method output_type
+	26, // [26:27] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1404,7 +1419,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
