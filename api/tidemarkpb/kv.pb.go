@@ -3032,8 +3032,10 @@ type GetRoutesResponse struct {
 	ApiVersion uint32 `protobuf:"varint,20,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
 	// The cluster version that the node knows. It never decreases. Releases before 0.8.0 send zero.
 	ClusterVersion uint32 `protobuf:"varint,22,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node reaches only a minority of its peers, so a request that it holds is unlikely to succeed.
+	IsIsolated    bool `protobuf:"varint,8,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
@@ -3141,6 +3143,13 @@ func (x *GetRoutesResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GetRoutesResponse) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 var File_api_tidemarkpb_kv_proto protoreflect.FileDescriptor
@@ -3383,7 +3392,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
 	"\x10GetRoutesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd6\x03\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xf7\x03\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
@@ -3397,7 +3406,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x1apredecessor_end_timestamps\x18- \x03(\x06R\x18predecessorEndTimestamps\x12\x1f\n" +
 	"\vapi_version\x18\x14 \x01(\rR\n" +
 	"apiVersion\x12'\n" +
-	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion*\xfc\x03\n" +
+	"\x0fcluster_version\x18\x16 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
+	"\vis_isolated\x18\b \x01(\bR\n" +
+	"isIsolated*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +

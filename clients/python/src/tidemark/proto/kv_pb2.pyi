@@ -537,7 +537,7 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version", "cluster_version")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked", "cursor", "predecessor_cluster_ids", "predecessor_end_timestamps", "api_version", "cluster_version", "is_isolated")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -549,6 +549,7 @@ class GetRoutesResponse(_message.Message):
     PREDECESSOR_END_TIMESTAMPS_FIELD_NUMBER: _ClassVar[int]
     API_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     node_id: int
@@ -560,4 +561,5 @@ class GetRoutesResponse(_message.Message):
     predecessor_end_timestamps: _containers.RepeatedScalarFieldContainer[int]
     api_version: int
     cluster_version: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+    is_isolated: bool
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ..., cursor: _Optional[bytes] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., predecessor_end_timestamps: _Optional[_Iterable[int]] = ..., api_version: _Optional[int] = ..., cluster_version: _Optional[int] = ..., is_isolated: bool = ...) -> None: ...

@@ -500,6 +500,7 @@ export interface GetRoutesResponse {
   predecessorEndTimestamps: bigint[];
   apiVersion: number;
   clusterVersion: number;
+  isIsolated: boolean;
 }
 
 function createBaseSpan(): Span {
@@ -4479,6 +4480,7 @@ function createBaseGetRoutesResponse(): GetRoutesResponse {
     predecessorEndTimestamps: [],
     apiVersion: 0,
     clusterVersion: 0,
+    isIsolated: false,
   };
 }
 
@@ -4540,6 +4542,9 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
     }
     if (message.clusterVersion !== 0) {
       writer.uint32(176).uint32(message.clusterVersion);
+    }
+    if (message.isIsolated !== false) {
+      writer.uint32(64).bool(message.isIsolated);
     }
     return writer;
   },
@@ -4665,6 +4670,14 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
             message.clusterVersion = reader.uint32();
             continue;
           }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.isIsolated = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4695,6 +4708,7 @@ export const GetRoutesResponse: MessageFns<GetRoutesResponse> = {
     message.predecessorEndTimestamps = object.predecessorEndTimestamps?.map((e) => BigInt(e)) || [];
     message.apiVersion = object.apiVersion ?? 0;
     message.clusterVersion = object.clusterVersion ?? 0;
+    message.isIsolated = object.isIsolated ?? false;
     return message;
   },
 };
