@@ -29,6 +29,12 @@ func (directory *Directory) CheckReadiness() error {
 	return directory.checkMissingReplicas()
 }
 
+// IsIsolated reports whether the node reaches only a minority of its peers. A node without replicas has none, and judges by its last report.
+func (directory *Directory) IsIsolated() bool {
+	stats := directory.options.Liveness.GetStats()
+	return stats.IsIsolated() || stats.LiveCount == 0 && directory.reporter.hasFailed
+}
+
 // observeAddressCheck takes the service's result. A node with replicas does not wait for one.
 func (reporter *reporter) observeAddressCheck(failure string, isRunning bool) {
 	if failure != "" && reporter.addressFailure == "" {

@@ -80,8 +80,7 @@ func New(options Options) *Service {
 
 // checkConnectivity fails on the smaller side of a partition. The node's heartbeats would keep its consumers from the other side.
 func (service *Service) checkConnectivity() *pb.Error {
-	stats := service.options.Liveness.GetStats()
-	if downCount := stats.WatchedCount - stats.LiveCount; downCount > stats.LiveCount+1 {
+	if stats := service.options.Liveness.GetStats(); stats.IsIsolated() {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node reaches only %d of its %d peers", stats.LiveCount, stats.WatchedCount)
 	}
 	return nil

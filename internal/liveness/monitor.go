@@ -233,6 +233,11 @@ func (monitor *Monitor) Subscribe(callback func(identity.NodeID, Event)) {
 	monitor.subscribers = append(monitor.subscribers, callback)
 }
 
+// IsIsolated reports whether the node and its live peers are fewer than the other peers, as on the smaller side of a partition.
+func (stats Stats) IsIsolated() bool {
+	return stats.WatchedCount-stats.LiveCount > stats.LiveCount+1
+}
+
 // GetStats returns the current statistics.
 func (monitor *Monitor) GetStats() Stats {
 	stats := monitor.stats

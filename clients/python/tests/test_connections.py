@@ -288,13 +288,23 @@ def test_call_outlasts_slow_probes(monkeypatch: pytest.MonkeyPatch, durations: l
     simulate_get(monkeypatch, durations, durations, 30)
 
 
-@pytest.mark.xfail(strict=True, raises=tidemark.UnavailableError, reason="journal/bugs/python-isolated-endpoints.md")
-def test_call_outlasts_isolated_endpoints(monkeypatch: pytest.MonkeyPatch) -> None:
-    simulate_get(monkeypatch, [math.inf] * 3 + [1.0] * 4, [0.1] * 7, 15)
+@pytest.mark.parametrize(("isolated_count", "timeout"), [(3, 15), (5, 30)])
+def test_call_outlasts_isolated_endpoints(monkeypatch: pytest.MonkeyPatch, isolated_count: int, timeout: float) -> None:
+    durations = [math.inf] * isolated_count + [1.0] * (isolated_count + 1)
+    simulate_get(monkeypatch, durations, [0.1] * len(durations), timeout, isolated_count)
 
 
-def simulate_get(monkeypatch: pytest.MonkeyPatch, durations: list[float], probe_durations: list[float], timeout: float) -> None:
-    """durations and probe_durations have the seconds that each endpoint needs for Get and for GetRoutes, on a simulated clock."""
+def test_slow_call_succeeds_on_isolated_endpoints(monkeypatch: pytest.MonkeyPatch) -> None:
+    simulate_get(monkeypatch, [5.0] * 3, [0.1] * 3, 30, isolated_count=3)
+
+
+def simulate_get(
+    monkeypatch: pytest.MonkeyPatch, durations: list[float], probe_durations: list[float], timeout: float, isolated_count: int = 0
+) -> None:
+    """durations and probe_durations have the seconds that each endpoint needs for Get and for GetRoutes, on a simulated clock.
+
+    The first isolated_count endpoints report that they are isolated.
+    """
     now = 0.0
 
     class DeadlineError(grpc.RpcError):  # type: ignore[misc]
@@ -310,6 +320,7 @@ def simulate_get(monkeypatch: pytest.MonkeyPatch, durations: list[float], probe_
     class SimulatedMethod:
         def __init__(self, index: int, method: str) -> None:
             self.duration = (probe_durations if method.endswith("/GetRoutes") else durations)[index]
+            self.routes = kv_pb2.GetRoutesResponse(is_isolated=index < isolated_count)
 
         def __call__(self, _request: bytes, timeout: float, metadata: object) -> bytes:
             nonlocal now
@@ -319,7 +330,7 @@ def simulate_get(monkeypatch: pytest.MonkeyPatch, durations: list[float], probe_
             return b""
 
         def future(self, _request: bytes, timeout: float, metadata: object) -> Mock:
-            future = Mock(end_time=now + self.duration, exception=lambda: None, result=lambda: b"")
+            future = Mock(end_time=now + self.duration, exception=lambda: None, result=self.routes.SerializeToString)
             future.add_done_callback = lambda callback: callback(future)
             return future
 

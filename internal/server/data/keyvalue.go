@@ -113,6 +113,7 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 		stored := server.GetIdentity()
 		response := &pb.GetRoutesResponse{ApiVersion: pb.APIVersion, NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
 			ClockTimestamp: uint64(server.Clock.GetPhysicalTime()), IsClockUnchecked: !server.Clock.HasEstimate()}
+		response.IsIsolated = server.Node.Directory.IsIsolated()
 		var failure *pb.Error
 		if response.ClusterVersion, failure = server.Node.Directory.FindClusterVersion(); failure != nil {
 			done(nil, failure)

@@ -189,14 +189,19 @@ class Connection:
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         check_feed_starts(retry.feed_starts, request)
         index, timeout_count = self._preferred_index, 0
+        isolated_indexes: set[int] = set()
         while True:
             self.check_open()
             retry.binding.check_current()
+            attempt_timeout = timeout
             if timeout > first_timeout and len(self._endpoints) > 1:  # Only an endpoint that responds gets a long attempt.
-                index = self._find_responsive_endpoint(retry)
+                index, is_isolated = self._find_responsive_endpoint(retry)
+                if is_isolated and index not in isolated_indexes:  # It may still reach the shard, so its next attempt is long.
+                    isolated_indexes.add(index)
+                    attempt_timeout = first_timeout
             endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
-                attempt_timeout, cluster_id = min(timeout, retry.get_remaining_seconds()), retry.binding.cluster_id
+                attempt_timeout, cluster_id = min(attempt_timeout, retry.get_remaining_seconds()), retry.binding.cluster_id
                 response = endpoint.streams.call_method(method, request, attempt_timeout, cluster_id)
                 if response is None:
                     response = endpoint.get_method(method)(encoded, timeout=attempt_timeout, metadata=_make_metadata(cluster_id))
@@ -266,8 +271,11 @@ class Connection:
         self._check_for_successor(binding, index, failure, silence_timeout)
         raise failure
 
-    def _find_responsive_endpoint(self, retry: Retry) -> int:
-        """Return the index of the first endpoint that answers a probe. A probe stays open while the next endpoints get theirs."""
+    def _find_responsive_endpoint(self, retry: Retry) -> tuple[int, bool]:
+        """Return the index of the first endpoint that answers a probe, and whether it is cut off from its peers.
+
+        A probe stays open while the next endpoints get theirs.
+        """
         while True:
             reason = f"no response from {', '.join(self._addresses)}"
             results = self._call_concurrently(
@@ -280,9 +288,10 @@ class Connection:
             )
             with closing(results):
                 for index, result in results:
-                    # An error of the node itself is left for the next attempt to report.
-                    if isinstance(result, bytes) or result.code not in (kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_UNAVAILABLE):
-                        return index
+                    if isinstance(result, bytes):
+                        return index, kv_pb2.GetRoutesResponse.FromString(result).is_isolated
+                    if result.code not in (kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_UNAVAILABLE):
+                        return index, False  # An error of the node itself is left for the next attempt to report.
                     self._check_for_successor(retry.binding, index, result, retry.get_remaining_seconds())
                     reason = str(result)
             retry.wait_after_failure(AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, reason))
