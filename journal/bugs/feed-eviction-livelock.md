@@ -21,4 +21,6 @@ need all clients, and would not help a program that uses the gRPC service.
 **Test:** `slow_consumers_test.go` in `internal/simulation`. On real processes, the 30 consumers finish in 27 s without a repeat, and in 36 s with rows of 2 MB.
 
 **Cost:** Stalled catch-ups keep their memory for up to 10 minutes, and the other feeds have smaller pages meanwhile. If they have all of it, which takes rows above a
-share, each delays the feeds of such rows by up to 30 s. The shares can exceed a budget that large rows have filled by half.
+share, each delays the feeds of such rows by up to 30 s. In single runs on three nodes of 256 MiB, a catch-up of 60 MB took 0.5 s instead of 0.4 s beside 60 stalled
+ones. With rows of 3 MB, it took 55 s instead of 0.4 s beside 18. A feed of small rows lagged by at most 0.06 s in both. When large rows have filled the budget, the
+shares can add half as much again.
