@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// These select the seeds that have stamped keys, adds and lists of preconditions.
-	extendedSeedDivisor, extendedSeedRemainder = 5, 2
+	// One seed in extendedSeedDivisor has stamped keys, adds and lists of preconditions.
+	extendedSeedDivisor = 5
 	// The counter and the channel of a key's index follow that key.
 	counterSuffix, channelSuffix = "#counter", "/"
 	// maxAddCount is the number of powers of four in a total.

@@ -75,9 +75,16 @@ func (cluster *cluster) recordRowLoad(request *pb.LoadRequest) func(*pb.LoadResp
 		commit, _ := shardpb.ParsePurgeID(purgeID)
 		record.UndoneCommits = append(record.UndoneCommits, uint64(commit))
 	}
-	for _, row := range request.Rows {
-		history.markers[marker(row.Value)] = checker.HashValue(row.Value)
-		record.Rows = append(record.Rows, checker.LoadRow{Key: string(row.Key), Value: checker.HashValue(row.Value), Origin: row.Timestamp})
+	// A load without an undo must not change a counter, which the checker compares with its adds and purges alone.
+	var recordedIndexes []int
+	for index, row := range request.Rows {
+		if isCounterKey(row.Key) {
+			continue
+		}
+		recordedIndexes = append(recordedIndexes, index)
+		hash := checker.HashValue(restorePlaceholder(row))
+		history.markers[marker(row.Value)] = hash
+		record.Rows = append(record.Rows, checker.LoadRow{Key: string(row.Key), Value: hash, Origin: row.Timestamp})
 	}
 	history.loads = append(history.loads, record)
 	history.activeCount++
@@ -85,7 +92,11 @@ func (cluster *cluster) recordRowLoad(request *pb.LoadRequest) func(*pb.LoadResp
 		history.activeCount--
 		record.EndTime, record.Timestamp = cluster.getTime(), response.GetTimestamp()
 		for index, result := range response.GetResults() {
-			record.Rows[index].Result = checkerLoadResults[result]
+			if recordIndex, isRecorded := slices.BinarySearch(recordedIndexes, index); isRecorded {
+				record.Rows[recordIndex].Result = checkerLoadResults[result]
+			} else {
+				cluster.counts["load: counters"]++
+			}
 			cluster.counts["load: rows with "+result.String()]++
 		}
 		if failure == nil {
@@ -133,7 +144,7 @@ func (cluster *cluster) raceRowLoad(request *pb.LoadRequest, done func(*pb.Error
 		done(failure)
 	})
 	write := cluster.drawWrite()
-	if !slices.ContainsFunc(write.Mutations, func(mutation *pb.Mutation) bool { return slices.Equal(mutation.Key, key) }) {
+	if !isCounterKey(key) && !slices.ContainsFunc(write.Mutations, func(mutation *pb.Mutation) bool { return slices.Equal(mutation.Key, key) }) {
 		write.Mutations = append(write.Mutations, drawElement(cluster.random,
 			&pb.Mutation{Key: key, Delete: true}, &pb.Mutation{Key: key, Value: cluster.drawValue()}))
 	}
@@ -236,6 +247,8 @@ func (cluster *cluster) loadWithUndo(purgeID string, request *pb.LoadRequest) {
 	cluster.markUndone(purgeID, func(undoneIDs []string, failure *pb.Error) {
 		cluster.countOutcome("undo", failure)
 		if failure == nil {
+			// The checker has no model of a counter that an undo restores.
+			request.Rows = slices.DeleteFunc(request.Rows, func(row *pb.Row) bool { return isCounterKey(row.Key) })
 			request.UndonePurgeIds = undoneIDs
 			cluster.raceRowLoad(request, func(*pb.Error) {})
 		}

@@ -22,7 +22,7 @@ const (
 )
 
 // hasUpgrade selects a quarter of the seeds, independently of their other choices.
-func hasUpgrade(seed uint64) bool { return rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 }
+func hasUpgrade(seed uint64) bool { return drawFeature(seed, upgradeStream, 4) }
 
 // drawOldRelease returns the release from which a seed upgrades.
 func drawOldRelease(seed uint64) uint32 {
