@@ -27,3 +27,5 @@ A follower with less `--memory` than its leader has no say.
 
 **Tests:** `tombstone_limit_test.go` and `state_memory_test.go` in `internal/store`, and `state_memory_test.go` in `internal/simulation`.
 The expected failure `TestRecentResultsStayWithinTheirBudget` there shows the results of the last 30 s, and `TestFollowerWithLessMemoryStaysWithinItsTombstoneBudget` in `internal/store` shows the follower.
+
+**Cost:** New refusals of purges and seals once their budgets are used, and `REQUEST_EXPIRED` for [the retry of an evicted result](result-evicted-before-retry.md). The CPU time was not measured.
