@@ -13,4 +13,4 @@ shrink what is already stored, because the cluster's watermarks never decrease.
 
 **Test:** `TestWatermarksRiseUnderNestedHoldsOfTheLargestPolicy` in `internal/directory`.
 
-**Cost:** With such holds, the cluster record and each partial mark can take 768 KiB instead of 256; not measured.
+**Cost:** With such holds, the cluster record can take 768 KiB instead of 256; not measured.

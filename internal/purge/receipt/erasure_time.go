@@ -51,26 +51,28 @@ func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, 
 
 // findErasureTime returns the timestamp of the first row that shows the erasure of purge, or zero.
 func (catalog *Catalog) findErasureTime(ctx context.Context, purge *pb.Purge, progress *Progress) (hlc.Timestamp, error) {
-	marked, markErr := catalog.findFirstMark(ctx, purge, progress.restoreTimestamp)
 	confirmation, err := catalog.getRow(ctx, confirmedPrefix+purge.Id)
-	if err = cmp.Or(markErr, err); confirmation == nil || err != nil {
-		return marked, err
+	if err != nil {
+		return 0, err
 	}
-	if marked == 0 { // A mark may have been written between the two reads, before the confirmation.
-		marked, err = catalog.findFirstMark(ctx, purge, progress.restoreTimestamp)
+	earliest, err := catalog.findFirstMark(ctx, purge, progress.restoreTimestamp, hlc.Timestamp(confirmation.GetTimestamp()))
+	if confirmation == nil && earliest != 0 && err == nil { // A confirmation may have been written between the two reads, before the mark.
+		if confirmation, err = catalog.getRow(ctx, confirmedPrefix+purge.Id); confirmation != nil {
+			earliest = min(earliest, hlc.Timestamp(confirmation.Timestamp))
+		}
 	}
-	return min(cmp.Or(marked, hlc.MaxTimestamp), hlc.Timestamp(confirmation.Timestamp)), err
+	return earliest, err
 }
 
-// findFirstMark returns when watermarks that cover purge were first recorded after restoreTimestamp, or zero.
-// Earlier marks describe an empty cluster.
-func (catalog *Catalog) findFirstMark(ctx context.Context, purge *pb.Purge, restoreTimestamp hlc.Timestamp) (earliest hlc.Timestamp, _ error) {
+// findFirstMark returns when watermarks that cover purge were first recorded after restoreTimestamp, before which they describe
+// an empty cluster. It returns earliest, which may be zero, if there are none or they follow that.
+func (catalog *Catalog) findFirstMark(ctx context.Context, purge *pb.Purge, restoreTimestamp, earliest hlc.Timestamp) (hlc.Timestamp, error) {
 	before := hlc.Timestamp(purge.CommitTimestamp - 1)
 	for mark, err := range catalog.scanRowsAfter(ctx, makeSpanAfter(markPrefix, before), restoreTimestamp, false, 1) {
 		if err != nil {
 			return 0, err
 		}
-		earliest = hlc.Timestamp(mark.Timestamp)
+		earliest = min(cmp.Or(earliest, hlc.MaxTimestamp), hlc.Timestamp(mark.Timestamp))
 		break
 	}
 	for mark, err := range catalog.scanRowsAfter(ctx, makeSpanAfter(partialMarkPrefix, before), restoreTimestamp, false, marksPerDeadline) {

@@ -1,7 +1,9 @@
 package receipt
 
 import (
-	"cmp"
+	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
-// partialExpiry removes, one by one, the receipts that a partial mark has covered for the retention. While a hold keeps
+// partialExpiry removes, one by one, the receipts that were erased when an expired partial mark was written. While a hold keeps
 // one span from being erased, no complete mark is written, and so the range delete of expireRows removes nothing.
 type partialExpiry struct {
 	service   *Service
@@ -25,32 +27,12 @@ type partialExpiry struct {
 // expiryPass applies one partial mark.
 type expiryPass struct {
 	service *Service
-	marks   watermark.Map
+	// limit is the result of getExpiryLimit, and marks the value of the mark, lowered to that.
+	limit, marks watermark.Map
+	// markTimestamp is that of the mark's row.
+	markTimestamp uint64
 	// boundsRow is the row at expiredKey, or nil. It is read before the receipts.
 	boundsRow *pb.Row
-	// purgeIDs holds the receipts that the pass reads, and partitions the prefixes that it has yet to start.
-	purgeIDs   keyspan.Span
-	partitions []string
-	// last has the parts that were read of the last receipt, whose others may be on the next page.
-	last *storedReceipt
-	// markKeys are those of the mark and its predecessors, which are removed at the end.
-	markKeys [][]byte
-	done     func(isComplete bool)
-}
-
-// storedReceipt is a receipt with the keys of its receipt rows and span rows.
-type storedReceipt struct {
-	receipt shardpb.Receipt
-	keys    [][]byte
-}
-
-func (stored *storedReceipt) addPart(row *pb.Row) error {
-	var part shardpb.Receipt
-	err := cmp.Or(part.UnmarshalVT(row.Value), stored.receipt.UnmarshalVT(row.Value)) // The latter appends the spans or keys.
-	if err == nil {
-		stored.keys = append(stored.keys, row.Key, makeSpanRow(getPartID(row.Key), &part).Key)
-	}
-	return err
 }
 
 func (expiry *partialExpiry) startPass(elapsed time.Duration) {
@@ -65,31 +47,54 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 			expiry.isRunning = false
 			return
 		}
-		pass := &expiryPass{service: service, marks: decoded.ToMap(), done: func(isComplete bool) {
-			if expiry.isRunning = false; isComplete {
-				expiry.finished = decoded
-			}
-		}}
-		for _, mark := range marks[:expiredCount] {
-			pass.markKeys = append(pass.markKeys, mark.Key)
-		}
-		service.serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
-			if pass.boundsRow = response.Get.GetRow(); response.Error != nil {
-				pass.done(false)
+		mark := marks[expiredCount-1]
+		service.getRow(expiredKey, func(boundsRow *pb.Row, failure *pb.Error) {
+			if failure != nil {
+				expiry.isRunning = false
 				return
 			}
-			service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
-				if isExpired {
-					pass.marks = watermark.ComputeMin(pass.marks, service.getExpiryLimit())
-					decoded = directorypb.NewWatermarks(pass.marks)
-					pass.purgeIDs, pass.partitions = expiry.selectReceipts(decoded), listPartitions()
-					pass.expireNextPartition()
-				} else {
-					pass.done(false)
+			service.confirmExpiry(mark, elapsed, func(isExpired bool) {
+				if !isExpired {
+					expiry.isRunning = false
+					return
 				}
+				pass := &expiryPass{service: service, limit: service.getExpiryLimit(), markTimestamp: mark.Timestamp, boundsRow: boundsRow}
+				pass.marks = watermark.ComputeMin(decoded.ToMap(), pass.limit)
+				expiry.runPass(pass, marks[:expiredCount])
 			})
 		})
 	})
+}
+
+// runPass removes the receipts, and then expiredMarks, which are the mark of pass and its predecessors.
+func (expiry *partialExpiry) runPass(pass *expiryPass, expiredMarks []*pb.Row) {
+	applied := directorypb.NewWatermarks(pass.marks)
+	var markKeys [][]byte
+	for _, mark := range expiredMarks {
+		markKeys = append(markKeys, mark.Key)
+	}
+	done := func(failure *pb.Error) {
+		if expiry.isRunning = false; failure == nil {
+			expiry.finished = applied
+		}
+	}
+	confirmed := keyspan.Span{Start: []byte(confirmedPrefix), End: makeSpanAfter(confirmedPrefix, pass.marks.Base).Start}
+	pass.expireConfirmed(pb.NewSpan(confirmed), continueOnSuccess(done, func() {
+		pass.service.visitReceipts(expiry.selectReceipts(applied), pass.expireCovered, continueOnSuccess(done, func() {
+			pass.deleteRows(markKeys, done)
+		}))
+	}))
+}
+
+// continueOnSuccess returns a callback that passes a failure to done, and otherwise calls next.
+func continueOnSuccess(done func(*pb.Error), next func()) func(*pb.Error) {
+	return func(failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+		} else {
+			next()
+		}
+	}
 }
 
 // selectReceipts returns the purge IDs that marks may cover. It omits those that the last pass kept for the same lagging spans.
@@ -103,47 +108,55 @@ func (expiry *partialExpiry) selectReceipts(marks *directorypb.Watermarks) keysp
 	return purgeIDs
 }
 
-func (pass *expiryPass) expireNextPartition() {
-	if len(pass.partitions) == 0 {
-		pass.deleteRows(pass.markKeys, func() { pass.done(true) })
+// expireConfirmed removes the receipts whose confirmed rows are in span and precede the mark, and such rows without a receipt.
+func (pass *expiryPass) expireConfirmed(span *pb.Span, done func(*pb.Error)) {
+	if span == nil {
+		done(nil)
 		return
 	}
-	span := keyspan.AddPrefix(pass.partitions[0], pass.purgeIDs)
-	pass.partitions = pass.partitions[1:]
-	pass.expirePage(pb.NewSpan(span))
-}
-
-func (pass *expiryPass) expirePage(span *pb.Span) {
 	pass.service.readPage(&pb.ScanRequest{Span: span}, func(rows []*pb.Row, remaining *pb.Span, failure *pb.Error) {
-		var covered []*storedReceipt
-		finishReceipt := func(next *storedReceipt) {
-			if pass.last != nil && coversPurge(pass.marks, pass.last.receipt.ToPurge()) {
-				covered = append(covered, pass.last)
-			}
-			pass.last = next
+		next := continueOnSuccess(done, func() { pass.expireConfirmed(remaining, done) })
+		if rows = slices.DeleteFunc(rows, func(row *pb.Row) bool { return row.Timestamp > pass.markTimestamp }); len(rows) == 0 {
+			next(failure)
+			return
 		}
+		unvisitedKeys := map[string][]byte{}
 		for _, row := range rows {
-			if isFirstPart(row.Key) {
-				finishReceipt(new(storedReceipt))
-			} else if pass.last == nil || pass.last.receipt.GetPurgeID() != getPurgeID(row.Key) {
-				continue // The receipt is incomplete.
+			unvisitedKeys[string(row.Key[len(confirmedPrefix):])] = row.Key
+		}
+		expirePage := func(page []*storedReceipt, done func(*pb.Error)) {
+			var expired []*storedReceipt
+			for _, stored := range page {
+				purgeID := stored.receipt.GetPurgeID()
+				if unvisitedKeys[purgeID] != nil && coversPurge(pass.limit, stored.receipt.ToPurge()) {
+					expired = append(expired, stored)
+				}
+				delete(unvisitedKeys, purgeID)
 			}
-			failure = cmp.Or(failure, convertDecodeError(pass.last.addPart(row)))
+			pass.deleteReceipts(expired, done)
 		}
-		switch {
-		case failure != nil:
-			pass.done(false)
-		case remaining == nil:
-			finishReceipt(nil)
-			pass.deleteReceipts(covered, pass.expireNextPartition)
-		default:
-			pass.deleteReceipts(covered, func() { pass.expirePage(remaining) })
-		}
+		firstID, lastID := rows[0].Key[len(confirmedPrefix):], rows[len(rows)-1].Key[len(confirmedPrefix):]
+		pass.service.visitReceipts(keyspan.Span{Start: firstID, End: keyspan.FromPrefix(lastID).End}, expirePage, continueOnSuccess(done, func() {
+			pass.deleteRows(slices.SortedFunc(maps.Values(unvisitedKeys), bytes.Compare), next)
+		}))
 	})
 }
 
+// expireCovered removes the receipts that the mark itself covers. It confirms those that were published after erasureConfirmation had passed them.
+func (pass *expiryPass) expireCovered(page []*storedReceipt, done func(*pb.Error)) {
+	var covered, kept []*storedReceipt
+	for _, stored := range page {
+		if coversPurge(pass.marks, stored.receipt.ToPurge()) {
+			covered = append(covered, stored)
+		} else {
+			kept = append(kept, stored)
+		}
+	}
+	pass.deleteReceipts(covered, continueOnSuccess(done, func() { pass.service.confirmCovered(kept, pass.limit, done) }))
+}
+
 // deleteReceipts keeps each name, with its claim, that belongs to another receipt: the rerun of a given-up purge has its own.
-func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, onStored func()) {
+func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, done func(*pb.Error)) {
 	var receipts []*shardpb.Receipt
 	var keys [][]byte
 	for _, stored := range covered {
@@ -152,7 +165,7 @@ func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, onStored func()
 	}
 	pass.service.getNameValues(NameRow, receipts, func(purgeIDs map[string][]byte, failure *pb.Error) {
 		if failure != nil {
-			pass.done(false)
+			done(failure)
 			return
 		}
 		for _, receipt := range receipts {
@@ -161,13 +174,13 @@ func (pass *expiryPass) deleteReceipts(covered []*storedReceipt, onStored func()
 				keys = append(keys, pass.service.listNameKeys(ClaimRow, receipt.Name)...)
 			}
 		}
-		pass.deleteRows(keys, onStored)
+		pass.deleteRows(keys, done)
 	})
 }
 
-func (pass *expiryPass) deleteRows(keys [][]byte, onStored func()) {
+func (pass *expiryPass) deleteRows(keys [][]byte, done func(*pb.Error)) {
 	if len(keys) == 0 {
-		onStored()
+		done(nil)
 		return
 	}
 	bounds := parseExpiryBounds(pass.boundsRow)
@@ -180,10 +193,10 @@ func (pass *expiryPass) deleteRows(keys [][]byte, onStored func()) {
 	}
 	pass.service.serve(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error != nil {
-			pass.done(false)
+			done(response.Error)
 			return
 		}
 		pass.boundsRow = &pb.Row{Value: value, Timestamp: response.Write.CommitTimestamp}
-		onStored()
+		done(nil)
 	})
 }

@@ -147,7 +147,8 @@ func addReplacements(write *pb.WriteRequest, receipts []*shardpb.Receipt) {
 			write.Preconditions = append(write.Preconditions, &pb.Precondition{Key: []byte(undonePrefix + purgeID), IfAbsent: true})
 		case receipt.Cutoff <= latest.Cutoff:
 			partID := purgeID + "/0000"
-			for _, removed := range [][]byte{MakePartKey(partID), makeSpanRow(partID, receipt).Key, []byte(earlyPrefix + partID)} {
+			removedKeys := [][]byte{MakePartKey(partID), makeSpanRow(partID, receipt).Key, []byte(earlyPrefix + partID), []byte(confirmedPrefix + purgeID)}
+			for _, removed := range removedKeys {
 				write.Mutations = append(write.Mutations, &pb.Mutation{Key: removed, Delete: true})
 			}
 		}

@@ -2,8 +2,6 @@ package receipt
 
 import (
 	"bytes"
-	"slices"
-	"sort"
 	"strconv"
 	"time"
 
@@ -61,10 +59,12 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, n
 		if options.Directory.IsLeader() {
 			hashRemoval.startPass()
 			names.startPass()
-			service.startReplacement()
-			service.readRunningTime(func(elapsed time.Duration) {
-				service.markErasure(elapsed)
-				service.expireRows(elapsed)
+			service.confirmation.startPass(func() { // A replacement removes confirmed rows, and a partial mark dates them.
+				service.startReplacement()
+				service.readRunningTime(func(elapsed time.Duration) {
+					service.markErasure(elapsed)
+					service.expireRows(elapsed)
+				})
 			})
 		}
 		service.scheduleRetentionPeriod(hashRemoval, names)
@@ -74,30 +74,11 @@ func (service *Service) scheduleRetentionPeriod(hashRemoval *valueHashRemoval, n
 func (service *Service) markErasure(elapsed time.Duration) {
 	marks, written := service.options.Directory.GetWatermarks(), runningTime{elapsed, service.options.Loop.GetMonotonicTime()}
 	service.writeMark(markPrefix, marks.GetLowest(), "", strconv.AppendInt(nil, int64(elapsed), 10), written)
-	if holds := service.options.Holds.ListHolds(); len(holds) > 0 && len(marks.Lagging) > 0 {
-		marks = widenToHoldBounds(marks, holds)
+	if service.isErasureHeld(marks) {
+		marks.Lagging = []watermark.Span{{Timestamp: marks.GetLowest()}} // The mark outlasts the purges of the spans' bounds.
 		suffix := "/" + formatTimestamp(hlc.Timestamp(elapsed))
 		service.writeMark(partialMarkPrefix, marks.Base, suffix, shardpb.MustMarshal(directorypb.NewWatermarks(marks)), written)
 	}
-}
-
-// widenToHoldBounds prepares watermarks for a partial mark, which lasts as long as receipts. The bounds of a lagging shard are
-// prefixes of rows, which may be purged meanwhile.
-func widenToHoldBounds(marks watermark.Map, holds []*pb.Hold) watermark.Map {
-	var bounds [][]byte
-	for _, hold := range holds {
-		bounds = append(bounds, hold.Span.GetStart(), hold.Span.GetEnd())
-	}
-	slices.SortFunc(bounds, bytes.Compare)
-	return marks.Widen(func(span keyspan.Span) (widened keyspan.Span) {
-		if index := sort.Search(len(bounds), func(index int) bool { return bytes.Compare(bounds[index], span.Start) > 0 }); index > 0 {
-			widened.Start = bounds[index-1]
-		}
-		if index := sort.Search(len(bounds), func(index int) bool { return !span.EndsAfter(bounds[index]) }); index < len(bounds) {
-			widened.End = bounds[index]
-		}
-		return widened
-	})
 }
 
 func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix string, value []byte, written runningTime) {

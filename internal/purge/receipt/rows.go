@@ -23,7 +23,7 @@ const (
 	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans or keys
 	earlyPrefix       = rowPrefix + "early/"         // PURGE_ID/PART: a copy of a span row that has a low timestamp
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
-	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
+	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks in which all keys lag, likewise
 	confirmedPrefix   = rowPrefix + "confirmed/"     // PURGE_ID: empty; the row's timestamp says when the purge was known to be erased
 	expiredKey        = rowPrefix + "expired"        // expiryBounds
 	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
