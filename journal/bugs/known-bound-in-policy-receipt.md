@@ -10,7 +10,8 @@ State: open
 
 **Fix:** None yet; these were rejected by reading. The policy's whole region in a receipt claims purges that other shards have not made, so loads and restores would
 omit live rows. One purge of the whole region needs all its shards to be available. A later purge that covers both sides could replace the receipts, but their rows
-and the ledger's copies would need an erasure of their own before `erased`.
+and the ledger's copies would need an erasure of their own before `erased`. It is also refused once the policy has changed. Joining two receipts without a purge needs one cutoff:
+the higher claims rows that one side has not removed, and the lower lets an import return removed rows.
 
 **Test:** `TestBoundOfARowThatAPolicyRemovedIsMergedAway` in `internal/simulation`, whose last assertion is expected to fail.
 

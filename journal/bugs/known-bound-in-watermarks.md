@@ -10,11 +10,14 @@ times and became overdue. At `erased`, the nodes' files had each key up to 51 ti
 **Cause:** A shard that lags ends a span of the watermarks at its bound. Each partial mark kept those spans for as long as receipts. The cluster record never lowers a
 watermark, so it kept a step at a merged bound until the write that reported the deletion as erased.
 
-**Fix:** A partial mark [has no key](released-hold-keeps-key.md). The step in the cluster record remains.
+**Fix:** A partial mark [has no key](released-hold-keeps-key.md). Nor has [the record of a restored disk](regressed-watermarks-keep-bound.md). The step in the cluster record remains.
 
 An attempt removed it. A marked bound merged only once its two sides were equal, and a step that a round added meanwhile held the shard until the replaced records were erased.
 No file then had a key in 2,000 seeds. But overdue bounds went one after the other, each in a system history, and three seeds missed their progress timeout, so it was undone.
 Lowering one side would return erased purges to `committed`.
+
+By reading, other variants fail likewise. Raising the lower side reports the previous bound as erased, so it must wait for that bound's records. Giving adjacent marked shards one limit
+prevents only the steps that arise after both deletions. Left to try: keep the state `erased` in each receipt's rows, so that a side can be lowered.
 
 **Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`, and `TestOverdueBoundsLeaveTheStoredWatermarks`, which is expected to fail.
 

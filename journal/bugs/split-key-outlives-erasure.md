@@ -18,9 +18,13 @@ A node's `data-loss` file kept the span that a shard had before its later splits
 span can only make an election wait.
 
 **What is left:** [The plan of a recovery](recovery-plan-keeps-bound.md) and [a policy's receipts](known-bound-in-policy-receipt.md) keep former bounds, and so do
-[the stored watermarks](known-bound-in-watermarks.md) if the erasure is late. A bound that an operator chose stays if its rows were deleted before cluster version 4; `shard merge` removes it.
+[the stored watermarks](known-bound-in-watermarks.md) if the erasure is late.
+
+A bound that an operator chose stays if its rows were deleted before cluster version 4; `shard merge` removes it. No upgrade can tell it from a bound that never was a row's key:
+once the deletion is erased, each shard has a manual bound, no row with that prefix, and the time of some first deletion. Marking both would move or remove the second, which the manual says stays.
 
 **Test:** `TestPurgedBoundaryLeavesEveryFile`, `TestSplitBySizeTakesNoKeyOfADeletedRow`, `TestShardBoundKeepsNoKeyOfAnErasedRow`, `TestRecordOfLostDataKeepsNoDeletedBound`
-and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`.
+and `TestPurgeWaitsForItsBoundOnANodeThatFailsAfterTheMerge` in `internal/simulation`. `TestManualBoundOfARowDeletedBeforeAnUpgradeLeavesEveryFile`
+has both kinds of manual bound and the workaround, and is expected to fail.
 
 **Cost:** A node that has lost data may rewrite `data-loss` once for each removed bound.

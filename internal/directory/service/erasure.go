@@ -77,11 +77,13 @@ func (service *Service) observeWatermarks(report *directorypb.Report, done func(
 		assumed = watermark.MakeUnlimited()
 	}
 	service.nodes[id].watermarks = report.Watermarks
-	isRegressed := marks.IsBelow(assumed)
+	// One timestamp stands for all keys, because the record can outlast the merge of a purged shard bound.
+	regressed := watermark.Map{Base: marks.GetLowestBelow(assumed)}
+	isRegressed := regressed.Base != hlc.MaxTimestamp
 	if isRegressed || report.Erasure == nil && !node.IsErased {
 		service.skipRound(id)
 	}
-	if !isRegressed || node.RegressedWatermarks != nil && service.erasureWriteCount == 0 && !marks.IsBelow(node.RegressedWatermarks.ToMap()) {
+	if !isRegressed || node.RegressedWatermarks != nil && service.erasureWriteCount == 0 && !regressed.IsBelow(node.RegressedWatermarks.ToMap()) {
 		done(nil)
 		return
 	}
@@ -89,9 +91,9 @@ func (service *Service) observeWatermarks(report *directorypb.Report, done func(
 	service.writeErasure(func(transaction *transaction) {
 		edited := transaction.editNode(id)
 		if edited.RegressedWatermarks != nil {
-			marks = watermark.ComputeMin(marks, edited.RegressedWatermarks.ToMap())
+			regressed = watermark.ComputeMin(regressed, edited.RegressedWatermarks.ToMap())
 		}
-		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, service.widenToShards(marks)))
+		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(regressed)
 		edited.RegressionNextNodeId = transaction.getCluster().NextNodeId
 	}, done)
 }
