@@ -12,6 +12,7 @@ They give each other purge its time of erasure and its expiry, so they stay for 
 
 **Fix:** A partial mark has no key. The directory's leader instead writes the existing `confirmed` row of each purge that is erased under a hold, and a receipt expires with the first
 mark after that row. Earlier releases read both rows, so no gate is needed. The marks that 0.11.0 or earlier wrote keep their bounds until they expire.
+[A backup of the held span](held-base-keeps-bound.md) keeps them too.
 
 Two designs were rejected by reading. Rewriting the marks at a release loses their timestamps, and races with a purge of the bound. Marks that name the holds instead of their spans
 make the other purges' times of erasure later once a hold is released.
