@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -84,18 +85,25 @@ func (console *console) searchPurges(ctx context.Context, query string) (found [
 	}
 	var overlapping []*pb.Purge
 	for _, span := range parseSearchSpans(query) {
-		page, err := catalog.List(ctx, &pb.ListPurgesRequest{Span: pb.NewSpan(span), Limit: searchResultCount + 1})
-		if err != nil {
-			return nil, err
+		request := &pb.ListPurgesRequest{Span: pb.NewSpan(span), Limit: searchResultCount + 1}
+		for maxCount := len(overlapping) + searchResultCount; len(overlapping) <= maxCount; {
+			page, err := catalog.List(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			if namePattern.MatchString(query) { // A name that never ran must not find the receipt of a purge of all keys.
+				page.Purges = slices.DeleteFunc(page.Purges, func(purge *pb.Purge) bool { return !mentionsPrefix(purge, span.Start) })
+			}
+			overlapping = append(overlapping, page.Purges...)
+			if page.NextPageToken == "" {
+				break
+			}
+			request.PageToken, request.Limit = page.NextPageToken, math.MaxUint32
 		}
-		if namePattern.MatchString(query) { // A name that never ran must not find the receipt of a purge of all keys.
-			page.Purges = slices.DeleteFunc(page.Purges, func(purge *pb.Purge) bool { return !mentionsPrefix(purge, span.Start) })
-		}
-		overlapping = append(overlapping, page.Purges...)
 	}
 	slices.SortFunc(overlapping, func(left, right *pb.Purge) int { return cmp.Compare(right.Id, left.Id) })
 	for _, purge := range append([]*pb.Purge{named, identified}, overlapping...) {
-		if purge != nil && !slices.ContainsFunc(found, func(earlier *pb.Purge) bool { return earlier.Id == purge.Id }) {
+		if purge != nil && len(found) <= searchResultCount && !slices.ContainsFunc(found, func(earlier *pb.Purge) bool { return earlier.Id == purge.Id }) {
 			found = append(found, purge)
 		}
 	}
