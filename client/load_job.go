@@ -14,7 +14,7 @@ import (
 type LoadJobOptions struct {
 	// AsOf is zero for the present: at or above every acknowledged write in the span, and below every later one.
 	AsOf Timestamp
-	// Duration is how long the job lasts from now: 1 second to 30 days. Zero means 24 hours.
+	// Duration is how long the job lasts from now: 1 second to 30 days. Zero means 24 hours, and shortens no job.
 	Duration time.Duration
 }
 

@@ -78,7 +78,7 @@ func newJobCreateCommand(app *app) *cobra.Command {
 
 // addJobDurationFlag adds --expires to command, and sets its PreRunE.
 func addJobDurationFlag(command *cobra.Command, duration *durationFlag) {
-	command.Flags().Var(duration, "expires", "how long the job lasts from now, up to 30d (default 24h)")
+	command.Flags().Var(duration, "expires", "how long the job lasts from now, up to 30d (default: at least 24h)")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if command.Flags().Changed("expires") && *duration == 0 {
 			return newInputError("--expires is 0, expected 1s to 30d")

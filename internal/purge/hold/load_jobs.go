@@ -92,6 +92,9 @@ func (manager *Manager) putLoadJob(policy *shardpb.GCPolicy, request *pb.CreateL
 	default:
 		expiration = min(expiration, hlc.Timestamp(job.AsOf).Add(deadline))
 	}
+	if request.DurationSeconds == 0 { // Only an explicit duration shortens a job.
+		expiration = max(expiration, hlc.Timestamp(job.ExpirationTimestamp))
+	}
 	job.ExpirationTimestamp = uint64(expiration)
 	if isFound {
 		return nil
