@@ -120,12 +120,14 @@ func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted b
 
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
 // is already undone. If the loads fail, the hold stays, so that a rerun still finds the rows.
-func (undo *Undo) Run(ctx context.Context) (Progress, error) {
+// It calls onFirstChange before it stops or marks anything.
+func (undo *Undo) Run(ctx context.Context, onFirstChange func()) (Progress, error) {
 	importer, target := undo.importer, undo.Target
 	releaseHold, err := undo.holdHistory(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
+	onFirstChange()
 	var undoneIDs map[string][]string
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
 	if err == nil {
