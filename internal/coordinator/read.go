@@ -70,6 +70,13 @@ func (job *job) fenceSpan(span keyspan.Span, timestamp uint64, respond Responder
 	job.visitShards(spanSet{span}, listAllKeys(), visit, job.makeFanOutHandler(respond, func(hlc.Timestamp) { done() }))
 }
 
+// CommitTimestamp calls done once each shard of span has committed an entry at or above timestamp, so that no later latest read is below it.
+// timeout limits the retries on each shard.
+func (coordinator *Coordinator) CommitTimestamp(span keyspan.Span, timestamp hlc.Timestamp, timeout time.Duration, done func(*pb.Error)) {
+	job := &job{coordinator: coordinator, timeout: timeout}
+	job.fenceSpan(span, uint64(timestamp), func(response *pb.Response) { done(response.Error) }, func() { done(nil) })
+}
+
 func (handler *shardHandler) reachTimestamp() {
 	store := handler.coordinator.options.Store
 	store.WaitForCutoff(handler.shardID, hlc.Timestamp(handler.request.ReachTimestamp), func(_ *shard.Machine, failure *pb.Error) {

@@ -17,7 +17,7 @@ import (
 const (
 	// heartbeatInterval is the silence after which a feed without progress sends an empty response.
 	heartbeatInterval = time.Second
-	// startTimeout bounds the search for the start of a feed without one.
+	// startTimeout bounds the search for the start of a feed without one, and then its commit.
 	startTimeout = 5 * time.Second
 )
 
@@ -117,15 +117,29 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 			failure = pb.NewInvalidError("until_timestamp %d is below the feed's start %d", feed.until, start)
 		}
 		options.Loop.Post(func() {
-			if failure != nil {
+			switch {
+			case failure != nil:
 				feed.endWithFailure(failure)
-			} else {
+			case request.FromTimestamp == 0:
+				feed.startAtCutoff(request.Span.GetKeySpan(), start)
+			default:
 				feed.startAt(request.Span.GetKeySpan(), start)
 			}
 		})
 	}
 	options.Access.ServeClient(check, begin, func(request *pb.Request, respond func(*pb.Response)) {
 		options.Coordinator.Serve(request, respond)
+	})
+}
+
+// startAtCutoff first makes the shards commit cutoff. It covers writes in progress, which a later latest read below it would miss too.
+func (feed *Feed) startAtCutoff(span keyspan.Span, cutoff hlc.Timestamp) {
+	feed.service.options.Coordinator.CommitTimestamp(span, cutoff, startTimeout, func(failure *pb.Error) {
+		if failure != nil {
+			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "commit the feed's start %d: %s", cutoff, failure.Message))
+		} else {
+			feed.startAt(span, cutoff)
+		}
 	})
 }
 
