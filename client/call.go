@@ -208,6 +208,9 @@ func (call *call) handleResponse(response *pb.Response) {
 		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && len(failure.Routes) == 0 {
 			call.client.monitor.needsRoutes.Store(true)
 		}
+		if failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+			call.binding.received.observeTimestamp(failure.Timestamp)
+		}
 		call.mayHoldName = call.mayHoldName || call.isNamed && slices.Contains(claimingCodes, failure.Code)
 		call.handleFailure(&pb.Error{
 			PreconditionIndex: failure.PreconditionIndex, AddPosition: failure.AddPosition,

@@ -24,3 +24,29 @@ func TestWriteCarriesAReceivedTimestampThatIsAheadOfTheClocks(t *testing.T) {
 		require.Equal(t, ahead, writes[len(writes)-1].AfterTimestamp, offset)
 	}
 }
+
+func TestWriteCarriesTheTimestampOfAFailedPrecondition(t *testing.T) {
+	cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response {
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, Timestamp: testTimestamp}}
+	})
+	client := cluster.dial(t, Options{})
+	for range 2 {
+		_, err := client.Put(t.Context(), []byte("key"), nil)
+		require.ErrorIs(t, err, ErrPreconditionFailed)
+	}
+	writes := cluster.waitForWrites(t, 2)
+	require.Equal(t, testTimestamp, writes[len(writes)-1].AfterTimestamp)
+}
+
+func TestReceiptsAndVersionsOrderLaterWrites(t *testing.T) {
+	givenUp := &pb.Purge{CommitTimestamp: 9, State: pb.PurgeState_PURGE_STATE_GIVEN_UP}
+	for _, response := range []any{
+		&pb.Purge{CommitTimestamp: 5},
+		&pb.ListPurgesResponse{Purges: []*pb.Purge{givenUp, {CommitTimestamp: 5}, {CommitTimestamp: 4}}},
+		&pb.ScanVersionsResponse{Versions: []*pb.Version{{Timestamp: 3, DeletedTimestamp: 5}, {Timestamp: 4}}},
+	} {
+		var received receivedTimestamps
+		received.observeResponse(response)
+		require.EqualValues(t, 5, received.getAfterTimestamp(), "%T", response)
+	}
+}

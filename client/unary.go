@@ -115,9 +115,7 @@ func callService[Stub any, Request proto.Message, Response any](ctx context.Cont
 		})
 		cancelAttempt()
 		if err == nil || status.Code(err) == codes.NotFound {
-			if receipt, isReceipt := any(response).(*pb.Purge); isReceipt {
-				client.getBinding(ctx).received.observeTimestamp(receipt.GetCommitTimestamp())
-			}
+			client.getBinding(ctx).received.observeResponse(response)
 			return response, nil
 		}
 		if client.getTime()-startTime >= timeout {

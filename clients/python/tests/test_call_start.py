@@ -241,3 +241,40 @@ def test_purge_that_times_out_behind_a_feed_is_not_sent(node: Node) -> None:
 
     asyncio.run(run_test())
     assert "Write" not in [method for _, method, _ in node.calls]
+
+
+def test_timestamp_waits_for_the_start_of_an_earlier_feed(node: Node, feed_release: threading.Event) -> None:
+    async def run_test() -> None:
+        async with await aio.connect([node.address], timeout=120, cutoff_timeout=60) as db, aclosing(db.watch(SPAN)):
+            waiting_call = asyncio.create_task(db.get_timestamp(Span.from_prefix(b"c/"), SPAN))
+            await asyncio.wait([waiting_call], timeout=1)
+            await db.get_timestamp(Span.from_prefix(b"b/"))
+            assert [method for _, method, _ in node.calls] == ["GetTimestamp"]
+            feed_release.set()
+            assert await waiting_call == TIMESTAMP
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.usefixtures("feed_release")
+def test_cutoff_timeout_includes_the_wait_for_a_feed(node: Node) -> None:
+    async def run_test() -> None:
+        async with await aio.connect([node.address], timeout=120, cutoff_timeout=1) as db, aclosing(db.watch(SPAN)):
+            with pytest.raises(tidemark.CutoffTimeoutError, match="has not started"):
+                await db.get_timestamp(SPAN)
+
+    asyncio.run(run_test())
+    assert node.calls == []
+
+
+def test_stamped_put_is_in_an_earlier_feed_of_its_final_key(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    is_overtaken, open_feed = threading.Event(), Client._open_feed
+    monkeypatch.setattr(Client, "_open_feed", lambda *arguments: (is_overtaken.wait(1), open_feed(*arguments))[1])
+
+    async def run_test() -> None:
+        async with await aio.connect(cluster.addresses) as db, aclosing(db.watch(Span(b"stamped/\x01", b"stamped/\x80"))) as events:
+            put = await db.write(tidemark.Batch().put_stamped(b"stamped/", b""))
+            is_overtaken.set()
+            assert (await anext(events)).timestamp < put.commit_timestamp
+
+    asyncio.run(run_test())

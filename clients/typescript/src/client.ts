@@ -151,7 +151,7 @@ export class Client {
   /** Returns a cutoff at or above every write acknowledged in spans, or fails with CUTOFF_TIMEOUT. */
   async getTimestamp(spans: Span | readonly Span[]): Promise<bigint> {
     const startTime = performance.now();
-    return this.connection.fetchCutoff([spans].flat().map(encodeSpan), startTime, this.connection.binding);
+    return this.connection.fetchTimestamp([spans].flat().map(encodeSpan), startTime);
   }
 
   /** Returns the row of key, or undefined if it is absent. */

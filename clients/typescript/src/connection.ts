@@ -4,7 +4,7 @@ import { type Ancestry, Binding, getClusterId, selectLatest } from "./binding";
 import { CutoffBatcher } from "./cutoff-batcher";
 import { Endpoint } from "./endpoint";
 import { createArgumentError, hasErrorCode, TidemarkError } from "./errors";
-import { overlapsRequest } from "./feed-start";
+import { waitForFeedStarts } from "./feed-start";
 import * as kv from "./generated/api/tidemarkpb/kv";
 import { encodeMessage, type Method, methods } from "./methods";
 import { type Attempt, CLUSTER_MISMATCH, Failure, Retry, waitWithTimeout } from "./retry";
@@ -18,6 +18,7 @@ const ATTEMPT_MS = 4000;
 const CLUSTER_CHECK_MS = 1000;
 /** The bounds of the delay before a hedged call asks an endpoint again. */
 const [MIN_REPEAT_MS, MAX_REPEAT_MS] = [5, 500];
+const FEED_START_PENDING = "the call was not sent, because a feed of its keys has not started";
 /** A request for the routes of one key, which a node answers from its memory. */
 export const PROBE_REQUEST = kv.GetRoutesRequest.create({ span: { start: Buffer.of(0), end: Buffer.of(0, 0) } });
 
@@ -86,6 +87,16 @@ export class Connection {
     return this.cutoffs.requestCutoff(spans, startTime, binding);
   }
 
+  /** Is fetchCutoff for a result that may become a read timestamp, which must not be below the start of an earlier feed. */
+  async fetchTimestamp(spans: kv.Span[], startTime: number): Promise<bigint> {
+    const { binding, cutoffTimeoutMs } = this;
+    const remainingMs = startTime + cutoffTimeoutMs - performance.now();
+    if (!(await waitForFeedStarts(binding.feedStarts, methods.getTimestamp.path, { spans }, remainingMs))) {
+      throw new TidemarkError("CUTOFF_TIMEOUT", `the timestamp was not fixed within ${cutoffTimeoutMs} ms: ${FEED_START_PENDING}`);
+    }
+    return this.fetchCutoff(spans, startTime, binding);
+  }
+
   private async hedgeCutoff(spans: kv.Span[], startTime: number, binding: Binding): Promise<bigint> {
     const timeoutMs = this.cutoffTimeoutMs;
     const deadline = startTime + timeoutMs;
@@ -136,16 +147,8 @@ export class Connection {
   async callMethod<Request, Response>(method: Method<Request, Response>, request: Request, retry: Retry): Promise<Response | Failure> {
     const encoded = encodeMessage(method.requestType, request);
     const { binding } = retry;
-    for (const { span, finished } of [...binding.feedStarts]) {
-      if (
-        overlapsRequest(span, method.path, request) &&
-        !(await waitWithTimeout(
-          finished.then(() => true),
-          retry.getRemainingMs(),
-        ))
-      ) {
-        throw new TidemarkError("UNAVAILABLE", "the call was not sent, because a feed of its keys has not started");
-      }
+    if (binding.feedStarts.size > 0 && !(await waitForFeedStarts(binding.feedStarts, method.path, request, retry.getRemainingMs()))) {
+      throw new TidemarkError("UNAVAILABLE", FEED_START_PENDING);
     }
     // A timeout does not tell a slow call from a silent endpoint. So one overdue attempt stays open beside the later ones.
     let overdue: Attempt<Response> | undefined;
@@ -174,6 +177,9 @@ export class Connection {
             ? outcome
             : new Failure("OUTCOME_UNKNOWN", `${endpoint.address}: no response within ${Math.ceil(timeoutMs)} ms`);
         retry.recordFailure(failure);
+        if (failure.code === "PRECONDITION_FAILED") {
+          binding.observeTimestamp(failure.details.timestamp ?? 0n);
+        }
         await this.checkForSuccessor(binding, endpoint, failure, retry.getRemainingMs());
         if (failure.isFinal || failure.needsNewRequest) {
           return failure;

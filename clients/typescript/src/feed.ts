@@ -27,8 +27,8 @@ export type FeedEvent =
 
 export interface WatchOptions {
   /**
-   * The feed has the changes above this timestamp. The default is requested at the call, and this client's later reads and
-   * writes of the span wait for it.
+   * The feed has the changes above this timestamp. The default is requested at the call, and this client's later reads,
+   * writes and getTimestamp of the span wait for it.
    */
   fromTimestamp?: Timestamp | undefined;
   /** The feed ends once it has resolved this timestamp. */

@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { checkMilliseconds, checkOptions, checkText, encodeOptionalTimestamp, type Timestamp } from "./arguments";
+import type { Binding } from "./binding";
 import type { Connection } from "./connection";
 import { hasErrorCode, TidemarkError } from "./errors";
 import { LedgerState, type Purge, PurgeState } from "./generated/api/tidemarkpb/purges";
@@ -14,7 +15,12 @@ export interface Receipt extends Omit<Purge, "spans"> {
   spans: Span[];
 }
 
-function decodeReceipt(purge: Purge): Receipt {
+/** It also orders the later writes of binding after purge. */
+function decodeReceipt(purge: Purge, binding: Binding): Receipt {
+  // A given-up purge may have committed only on a predecessor, and a cluster refuses a future timestamp that it has not issued.
+  if (purge.state !== PurgeState.GIVEN_UP) {
+    binding.observeTimestamp(purge.commitTimestamp);
+  }
   return { ...purge, spans: purge.spans.map(decodeSpan) };
 }
 
@@ -39,13 +45,12 @@ export class Receipts {
 
   /** Returns the receipt of WriteResult.purgeId, or fails with NOT_FOUND. */
   async getById(purgeId: string): Promise<Receipt> {
-    const request = { id: checkText("purgeId", purgeId), readsLedgerState: true };
-    return decodeReceipt(await this.connection.readMessage(methods.getPurge, request));
+    return this.fetchReceipt({ id: checkText("purgeId", purgeId) });
   }
 
   /** Returns the receipt of the purge with this name, or fails with NOT_FOUND. */
   async getByName(name: string): Promise<Receipt> {
-    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { name: checkText("name", name), readsLedgerState: true }));
+    return this.fetchReceipt({ name: checkText("name", name) });
   }
 
   /**
@@ -64,7 +69,7 @@ export class Receipts {
     };
     do {
       const page = await this.connection.readMessage(methods.listPurges, request, binding);
-      yield* page.purges.map(decodeReceipt);
+      yield* page.purges.map((purge) => decodeReceipt(purge, binding));
       request.pageToken = page.nextPageToken;
     } while (request.pageToken);
   }
@@ -79,7 +84,7 @@ export class Receipts {
       try {
         const purge = await this.connection.readMessage(methods.getPurge, request, binding, limitDuration(this.connection.timeoutMs));
         if (isErased(purge)) {
-          return decodeReceipt(purge);
+          return decodeReceipt(purge, binding);
         }
       } catch (error) {
         if (!hasErrorCode(error, "UNAVAILABLE", "OVERLOADED")) {
@@ -89,5 +94,10 @@ export class Receipts {
       await sleep(limitDuration(ERASURE_POLL_MS));
     }
     throw new TidemarkError("UNAVAILABLE", `purge ${purgeId} is not reported erased after ${timeoutMs} ms`);
+  }
+
+  private async fetchReceipt(selector: { id: string } | { name: string }): Promise<Receipt> {
+    const { binding } = this.connection;
+    return decodeReceipt(await this.connection.readMessage(methods.getPurge, { ...selector, readsLedgerState: true }, binding), binding);
   }
 }

@@ -3,8 +3,11 @@
 import threading
 from collections.abc import Collection
 
+from google.protobuf.message import Message
+
 from tidemark._errors import ClusterReplacedError, TwoSuccessorsError
 from tidemark._feed_start import FeedStart
+from tidemark.proto import purges_pb2
 
 # The IDs of a cluster's predecessors, oldest first, and then its own. Each recovery founds a successor.
 Ancestry = tuple[int, ...]
@@ -41,6 +44,16 @@ class Binding:
     def observe_timestamp(self, timestamp: int) -> None:
         with self._timestamp_lock:
             self.highest_timestamp = max(self.highest_timestamp, timestamp)
+
+    def observe_response(self, response: Message) -> None:
+        match response:
+            case purges_pb2.ListPurgesResponse(purges=receipts):
+                for receipt in receipts:
+                    self.observe_response(receipt)
+            case purges_pb2.Purge(state=purges_pb2.PURGE_STATE_GIVEN_UP):
+                pass  # It may have committed only on a predecessor, and a cluster refuses a future timestamp that it has not issued.
+            case _:
+                self.observe_timestamp(max(getattr(response, name, 0) for name in ("commit_timestamp", "read_timestamp")))
 
     def check_current(self) -> None:
         if self.end_cause is not None:

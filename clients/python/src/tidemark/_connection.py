@@ -218,7 +218,7 @@ class Connection:
                     retry.binding.check_current()
                     self._preferred_index = index
                     result = response_type.FromString(response)
-                    retry.binding.observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
+                    retry.binding.observe_response(result)
                     return result
                 failure = _decode_failure(endpoint, None)
             if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.
@@ -227,6 +227,8 @@ class Connection:
                 if timeout_count > 1 or len(self._endpoints) == 1:
                     timeout = first_timeout * 2**timeout_count
             self._check_for_successor(retry.binding, index, failure, retry.get_remaining_seconds())
+            if failure.code == kv_pb2.ERROR_CODE_PRECONDITION_FAILED:
+                retry.binding.observe_timestamp(failure.timestamp)
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
             # Any retryable failure of a change of a span may follow its commit.
             may_have_applied = retry.has_retryable_failure if isinstance(request, SpanChange) else retry.may_have_applied

@@ -12,7 +12,7 @@ from tidemark.proto import kv_pb2
 
 
 class FeedStart:
-    """The client's later reads and writes of span wait for it, so that they cannot overtake its request."""
+    """The client's later reads, writes and timestamps of span wait for it, so that they cannot overtake its request."""
 
     def __init__(self, span: kv_pb2.Span) -> None:
         self._span = span
@@ -29,6 +29,9 @@ class FeedStart:
         match request:
             case kv_pb2.WriteRequest() as write:
                 keys, spans = [mutation.key for mutation in write.mutations], list(write.range_deletes)
+                spans += [_bound_stamped_key(put) for put in write.mutations if put.computation.HasField("key_timestamp_offset")]
+            case kv_pb2.GetTimestampRequest() as cutoff:
+                keys, spans = [], list(cutoff.spans)
             case kv_pb2.GetRequest(read_timestamp=0, key=key):
                 keys = [key]
             case kv_pb2.MultiGetRequest(read_timestamp=0) as read:
@@ -43,6 +46,11 @@ class FeedStart:
 
     def _overlaps_span(self, start: bytes, end: bytes) -> bool:
         return (not end or self._span.start < end) and (not self._span.end or start < self._span.end)
+
+
+def _bound_stamped_key(put: kv_pb2.Mutation) -> kv_pb2.Span:
+    """Return a span with every final key of put. Its placeholder is above any timestamp."""
+    return kv_pb2.Span(start=put.key[: put.computation.key_timestamp_offset], end=put.key)
 
 
 class FeedStartPendingError(UnavailableError):

@@ -16,9 +16,9 @@ from tidemark._batch import Batch, create_purge_batch
 from tidemark._binding import Binding
 from tidemark._client import Client as SynchronousClient
 from tidemark._cutoff_batcher import CutoffBatcher
-from tidemark._errors import OverloadedError, TidemarkError
+from tidemark._errors import CutoffTimeoutError, OverloadedError, TidemarkError, UnavailableError
 from tidemark._feed import Event
-from tidemark._feed_start import FeedStart, FeedStartPendingError
+from tidemark._feed_start import FeedStart, FeedStartPendingError, check_feed_starts
 from tidemark._threaded_feed import ThreadedFeed
 from tidemark._types import Key, MultiGetResult, Row, Span, WriteResult, check_type, encode_span
 from tidemark.proto import kv_pb2, purges_pb2
@@ -120,11 +120,20 @@ class Client:
 
     def get_timestamp(self, *spans: Span) -> Coroutine[Any, Any, int]:
         """See tidemark.Client.get_timestamp."""
-        return self._get_timestamp(spans, time.monotonic(), self._client._get_binding())
+        start_time, binding = time.monotonic(), self._client._get_binding()
+        return self._get_timestamp(spans, start_time, binding, tuple(binding.feed_starts.copy()))
 
-    async def _get_timestamp(self, spans: Sequence[Span], start_time: float, binding: Binding) -> int:
+    async def _get_timestamp(self, spans: Sequence[Span], start_time: float, binding: Binding, feed_starts: Sequence[FeedStart]) -> int:
+        request, timeout = kv_pb2.GetTimestampRequest(spans=[encode_span(span) for span in spans]), self._client._cutoff_timeout
+        try:
+            check_feed_starts(feed_starts, request)
+        except FeedStartPendingError as pending:
+            try:
+                await pending.wait_for_starts(start_time + timeout - time.monotonic())
+            except UnavailableError as error:
+                raise CutoffTimeoutError(f"the timestamp was not fixed within {timeout} s: {error}") from None
         request_cutoff = self._cutoffs.request_cutoff if spans else self._fetch_cutoff
-        return await request_cutoff([encode_span(span) for span in spans], start_time, binding)
+        return await request_cutoff(request.spans, start_time, binding)
 
     async def _fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, binding: Binding) -> int:
         connection, timeout = self._client._connection, self._client._cutoff_timeout
@@ -177,7 +186,7 @@ class Client:
     ) -> AsyncGenerator[Event, None]:
         """See tidemark.Client.watch. Each open feed has a thread of its own.
 
-        The default start is requested at the call, and this client's later reads and writes of span wait for it.
+        The default start is requested at the call, and this client's later reads, writes and get_timestamp of span wait for it.
         """
         bound = self._client._bind_call()
         feed = ThreadedFeed(lambda start: bound._open_feed(span, start, until_timestamp, cluster_id), from_timestamp)
