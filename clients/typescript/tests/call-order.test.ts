@@ -41,7 +41,7 @@ test("a stamped put waits for the start of an earlier feed of its final key", as
   const [client, requests] = [await connectClient([proxy.address]), proxy.failWrites()];
   const batch = new Batch().putStamped(Buffer.concat([Buffer.from("stamped/"), Buffer.alloc(8, 0xff)]), value, { keyOffset: 8 });
   await client.write(batch);
-  const events = client.watch({ start: Buffer.from("stamped/\x01"), end: Buffer.from("stamped/\x7f") });
+  const events = client.watch(new Span(Buffer.from("stamped/\x01"), Buffer.from("stamped/\x7f")));
   const waitingCall = client.write(batch);
   await client.put(key, value);
   assert.equal(requests.length, 2);
