@@ -9,8 +9,8 @@ original.
 
 **Cause:** Only writes, gets and scans raised the client's `after_timestamp`.
 
-**Fix:** Each client also takes it from a feed's changes and resolved timestamps before it yields them, and the Go client from a receipt. By reading,
-the timestamps of failed preconditions, policies and held versions, and those of receipts in TypeScript, are still not taken.
+**Fix:** Each client also takes it from a feed's changes and resolved timestamps before it yields them, and the Go client from a receipt.
+The other responses [followed later](received-commit-not-ordered.md).
 
 **Test:** `TestFeedOrdersLaterWritesAfterItsTimestamps` in `client`, `test_feed_orders_later_writes_after_its_timestamps` in Python, and
 `feed-failures.test.ts`.

@@ -12,7 +12,8 @@ copy kept a purged row. TypeScript missed a put likewise.
 **Fix:** Python's `watch` reads the first event before it returns, and raises a failure at the first iteration as before.
 
 In asyncio and TypeScript the call cannot block. It requests the start at once, and the client's later writes and latest reads of the span wait for that. A copy
-from such a scan is therefore complete. Another client's write during the start's round trip can still precede it: without waiting or trusting a clock, a caller
+from such a scan is complete since two further fixes, of [latest reads](scan-after-watch-misses-write.md) and of [timestamps](timestamp-overtakes-feed-start.md).
+Another client's write during the start's round trip can still precede it: without waiting or trusting a clock, a caller
 cannot name a timestamp below that write. The first event gives the start. Go's iterator is documented to start at its first event, and is unchanged.
 
 The first fix let those calls pass, and lowered the start to their timestamps. A model tester showed that a get on an idle shard then made a wider feed replay
