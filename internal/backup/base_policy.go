@@ -84,7 +84,7 @@ func (policy *basePolicy) isScheduled(region *repository.Region, period reposito
 
 // isFollowedByGap reports whether the region has later change files that no upload is expected to connect to period.
 func (policy *basePolicy) isFollowedByGap(region *repository.Region, period repository.Period) bool {
-	return uint64(hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)) < region.GetChangeEnd()
+	return period.EndTimestamp < region.LostGapEnd || uint64(hlc.Timestamp(period.EndTimestamp).Add(policy.uploadTimeout)) < region.GetChangeEnd()
 }
 
 // isRepeatedGap reports whether a gap follows period, the region's newest, and another precedes it since the request.

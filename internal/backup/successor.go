@@ -109,7 +109,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 	for _, plan := range plans {
 		keptThrough = min(keptThrough, hlc.Timestamp(plan.SystemResolvedThrough))
 		for _, shard := range plan.ListDataShards() {
-			keptThrough = min(keptThrough, hlc.Timestamp(shard.KeptThrough))
+			keptThrough = min(keptThrough, hlc.Timestamp(shard.GetLowestKeptTimestamp()))
 		}
 	}
 	// A receipt is published after its commit. The erasure deadline covers that delay.
@@ -154,6 +154,7 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 // A plan's resolved_through does not show that alone: a shard that has served on old disks has advanced it past the writes that
 // those lack. So it counts only through the time for which the recovered directory knows the backups. If that directory is older than
 // ledger, a log that continues beyond ledger may have served after a rollback of any length, and has no common timestamp.
+// Whatever the directory knows, a gap of the log ends the common time if ledger has files from that gap.
 func (service *Service) describeRecoveries(ledger *repository.Ledger, plans recovery.History) *backuppb.RecoveredState {
 	status := service.attachment.GetStatus()
 	knownThrough := status.GetRepository().GetLedgerTimestamp()
@@ -161,19 +162,26 @@ func (service *Service) describeRecoveries(ledger *repository.Ledger, plans reco
 		knownThrough = max(knownThrough, period.EndTimestamp)
 	}
 	isDirectoryOld := service.mayPrecedeLedger(ledger) || status.GetIsFenced()
-	builder := watermark.NewBuilder(hlc.MaxTimestamp)
+	builder, limits := watermark.NewBuilder(hlc.MaxTimestamp), watermark.NewBuilder(hlc.Timestamp(knownThrough))
 	for _, plan := range plans {
 		for _, shard := range plan.ListDataShards() {
 			builder.AddSpan(shard.Shard.GetKeySpan(), hlc.Timestamp(shard.ResolvedThrough))
+			for _, gap := range shard.LogGaps {
+				if ledger.HasLostRun(shard.Shard.GetKeySpan(), gap) {
+					limits.AddSpan(shard.Shard.GetKeySpan(), hlc.Timestamp(gap.StartTimestamp))
+				}
+			}
 		}
 	}
-	recovered := &backuppb.RecoveredState{StartTimestamp: plans.GetLastPlan().StartTimestamp}
-	for _, common := range divideByHolds(keyspan.Span{}, builder.BuildMap()) {
-		timestamp := min(uint64(common.Timestamp), knownThrough)
-		if isDirectoryOld && uint64(common.Timestamp) > ledger.State.Summary.LedgerTimestamp {
-			timestamp = 0
+	for _, resolved := range divideByHolds(keyspan.Span{}, builder.BuildMap()) {
+		if isDirectoryOld && uint64(resolved.Timestamp) > ledger.State.Summary.LedgerTimestamp {
+			resolved.Timestamp = 0
 		}
-		recovered.CommonSpans = append(recovered.CommonSpans, &pb.StaleSpan{Span: pb.NewSpan(common.Span), Timestamp: timestamp})
+		limits.AddSpan(resolved.Span, resolved.Timestamp)
+	}
+	recovered := &backuppb.RecoveredState{StartTimestamp: plans.GetLastPlan().StartTimestamp}
+	for _, common := range divideByHolds(keyspan.Span{}, limits.BuildMap()) {
+		recovered.CommonSpans = append(recovered.CommonSpans, &pb.StaleSpan{Span: pb.NewSpan(common.Span), Timestamp: uint64(common.Timestamp)})
 	}
 	return recovered
 }

@@ -7,6 +7,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // History has the plans that led to a cluster, oldest first. It is empty for a cluster that "tidemark init" has created.
@@ -44,7 +45,7 @@ func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
 			continue
 		}
 		index := slices.IndexFunc(plan.ListDataShards(), func(shard *recoverypb.ShardPlan) bool {
-			mayLackPurge := purge.CommitTimestamp > shard.KeptThrough && !slices.Contains(shard.KeptPurges, idSuffix) ||
+			mayLackPurge := isOutsideLog(shard, idSuffix, purge.CommitTimestamp) && !slices.Contains(shard.KeptPurges, idSuffix) ||
 				slices.Contains(shard.UnresolvedPurges, idSuffix) || mayLineageLackPurge(getLineage(planIndex, shard), purge, idSuffix)
 			return mayLackPurge && purge.OverlapsSpan(shard.Shard.GetKeySpan())
 		})
@@ -53,6 +54,11 @@ func (history History) FindGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
 		}
 	}
 	return nil
+}
+
+// isOutsideLog reports whether a purge lies beyond the committed end of the log of planned, or in one of its gaps.
+func isOutsideLog(planned *recoverypb.ShardPlan, idSuffix string, commitTimestamp uint64) bool {
+	return commitTimestamp > planned.KeptThrough || shard.LogGaps(planned.LogGaps).MayLackPurge(idSuffix, commitTimestamp)
 }
 
 // GetPurgeState returns the final state that the recoveries give purge, or zero.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -64,9 +63,13 @@ type purgeTracker struct {
 	freezeTimestamp uint64
 	// finished has the writes with a Finish, which follows the resolution of all their parts.
 	prepared, pending, finished map[string]bool
+	homeKeys                    map[string][]byte
 	uncommitted                 []string
 	undoneIDs                   shard.UndonePurgeIDs
 	systemWrites                *systemWriteTracker
+	// rejoinTimestamp is that of the last Rejoin of all replicas.
+	rejoinTimestamp hlc.Timestamp
+	logGaps         shard.LogGaps
 	// hasResult may be nil.
 	hasResult func(*pb.WriteRequest) bool
 }
@@ -76,39 +79,40 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
 		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
+		rejoinTimestamp: state.Rejoins.GetTimestamp(0), logGaps: state.LogGaps, homeKeys: map[string][]byte{},
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
 	}
 	for _, pending := range state.Pending {
-		if pending.CommitTimestamp != 0 {
-			tracker.pending[getIDSuffix(pending.Request.Id)] = true
+		suffix := shardpb.GetIDSuffix(pending.Request.Id)
+		if tracker.homeKeys[suffix] = pending.Request.GetHomeKey(); pending.CommitTimestamp != 0 {
+			tracker.pending[suffix] = true
 		}
 	}
 	return tracker
 }
 
-func getIDSuffix(id *pb.RequestId) string {
-	_, suffix, _ := strings.Cut(shardpb.MakePurgeID(shardpb.ConvertRequestID(id), 0), "-")
-	return suffix
-}
-
-// observePrepare records part if it deletes anything. A part does not show whether the whole write is a purge.
+// observePrepare records part if it deletes anything.
 func (tracker *purgeTracker) observePrepare(part *pb.WriteRequest) {
-	if len(part.GetRangeDeletes()) > 0 || slices.ContainsFunc(part.GetMutations(), (*pb.Mutation).GetDelete) {
-		tracker.prepared[getIDSuffix(part.Id)] = true
+	if shardpb.HasDeletes(part) {
+		tracker.prepared[shardpb.GetIDSuffix(part.Id)] = true
 	}
 }
 
 func (tracker *purgeTracker) observeResolve(resolve *shardpb.Resolve) {
-	suffix := getIDSuffix(resolve.GetId())
+	suffix := shardpb.GetIDSuffix(resolve.GetId())
 	if tracker.prepared[suffix] && resolve.GetCommitTimestamp() != 0 {
-		tracker.uncommitted = append(tracker.uncommitted, suffix)
+		tracker.uncommitted, tracker.logGaps = append(tracker.uncommitted, suffix), tracker.logGaps.ResolvePurge(suffix)
 	}
 	delete(tracker.prepared, suffix)
 }
 
 func (tracker *purgeTracker) observeEntry(commands []*shardpb.Command, timestamp uint64, isCommitted bool) {
+	if uint64(tracker.rejoinTimestamp) == tracker.highestTimestamp {
+		firstTimestamp := hlc.Timestamp(timestamp - uint64(max(len(commands), 1)-1))
+		tracker.logGaps = tracker.logGaps.AddGap(tracker.rejoinTimestamp, firstTimestamp, tracker.listUnfinished(tracker.prepared))
+	}
 	commands = slices.Clone(commands)
 	for index, command := range commands {
 		if write := command.GetWrite(); write != nil && tracker.hasResult != nil && tracker.hasResult(write) {
@@ -138,11 +142,20 @@ func (tracker *purgeTracker) observeCommand(command *shardpb.Command, timestamp 
 			tracker.observeResolve(kind.Order.Resolve)
 		}
 	case *shardpb.Command_Decide:
-		if suffix := getIDSuffix(kind.Decide.GetId()); kind.Decide.Commit {
+		if suffix := shardpb.GetIDSuffix(kind.Decide.GetId()); kind.Decide.Commit {
 			tracker.pending[suffix], tracker.uncommitted = true, append(tracker.uncommitted, suffix)
 		}
 	case *shardpb.Command_Finish:
-		tracker.finished[getIDSuffix(kind.Finish.GetId())] = true
+		suffix := shardpb.GetIDSuffix(kind.Finish.GetId())
+		tracker.finished[suffix], tracker.logGaps = true, tracker.logGaps.ResolvePurge(suffix)
+	case *shardpb.Command_Rejoin:
+		if kind.Rejoin.GetReplicaId() == 0 {
+			tracker.rejoinTimestamp = timestamp
+		}
+	case *shardpb.Command_Restore:
+		if kind.Restore.GetStep() == shardpb.Restore_STEP_OPEN && kind.Restore.Timestamp != 0 {
+			tracker.logGaps = tracker.logGaps.RemoveGapsThrough(hlc.Timestamp(kind.Restore.AfterTimestamp))
+		}
 	case *shardpb.Command_Load:
 		tracker.undoneIDs = tracker.undoneIDs.AddIDs(kind.Load.GetUndonePurgeIds())
 	case *shardpb.Command_Split:
@@ -158,23 +171,31 @@ func (tracker *purgeTracker) observeWrite(write *pb.WriteRequest, timestamp hlc.
 	if !write.IsPurge() || !tracker.span.ContainsKey(write.GetHomeKey()) {
 		return
 	}
+	tracker.homeKeys[shardpb.GetIDSuffix(write.Id)] = write.GetHomeKey()
 	home := shard.State{Descriptor: &pb.ShardDescriptor{Start: tracker.span.Start, End: tracker.span.End}}
 	switch {
 	case tracker.isSpanKnown && home.ContainsWriteAt(write, timestamp):
-		tracker.uncommitted = append(tracker.uncommitted, getIDSuffix(write.Id))
+		tracker.uncommitted = append(tracker.uncommitted, shardpb.GetIDSuffix(write.Id))
 	case shard.NeedsVerification(write):
 		tracker.observePrepare(write)
 	}
 }
 
+func (tracker *purgeTracker) listUnfinished(purges map[string]bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(purges)), func(suffix string) bool { return tracker.finished[suffix] })
+}
+
 func (tracker *purgeTracker) getContents() *recoverypb.Contents {
-	listUnfinished := func(purges map[string]bool) []string {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(purges)), func(suffix string) bool { return tracker.finished[suffix] })
-	}
 	contents := &recoverypb.Contents{
-		HighestTimestamp: tracker.highestTimestamp, PreparedPurges: listUnfinished(tracker.prepared), PendingPurges: listUnfinished(tracker.pending),
+		HighestTimestamp: tracker.highestTimestamp, LogGaps: tracker.logGaps,
+		PreparedPurges: tracker.listUnfinished(tracker.prepared), PendingPurges: tracker.listUnfinished(tracker.pending),
 		CommittedTimestamp: tracker.getKeptTimestamp(), UncommittedPurges: slices.Clone(tracker.uncommitted),
-		UndonePurgeIds: tracker.undoneIDs,
+		UndonePurgeIds: tracker.undoneIDs, HomeKeys: map[string][]byte{},
+	}
+	for _, suffix := range contents.PendingPurges {
+		if key, isKnown := tracker.homeKeys[suffix]; isKnown {
+			contents.HomeKeys[suffix] = key
+		}
 	}
 	tracker.systemWrites.describeWrites(contents)
 	return contents

@@ -71,6 +71,7 @@ func (tracker *purgeTracker) observeMergeStep(step *shardpb.MergeStep, timestamp
 	case shardpb.MergeStep_KIND_FINISH:
 		source, _ := shard.DecodeMetadata(step.SourceMetadata) // The leader has decoded it.
 		tracker.span.End, tracker.undoneIDs = step.Source.GetEnd(), tracker.undoneIDs.AddIDs(source.GetUndonePurgeIds())
+		tracker.logGaps = tracker.logGaps.MergeGaps(source.GetLogGaps())
 	default:
 	}
 }

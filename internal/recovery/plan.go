@@ -87,6 +87,13 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 			source.plan.ResolvedThrough = 0
 		}
 	}
+	if slices.ContainsFunc(reports, func(report *Report) bool { return version.LogGaps.IsEnabled(report.ClusterVersion) }) {
+		for _, source := range sources {
+			if !isSystem(source.plan.Shard) {
+				source.plan.LogGaps = source.contents.LogGaps
+			}
+		}
+	}
 	isDestroyed := func(id identity.NodeID) bool {
 		return slices.Contains(destroyedIDs, id) || reports[0].Plan.IsExcluded(id)
 	}
@@ -105,12 +112,14 @@ func reserveIDs(plan *Plan, descriptor *pb.ShardDescriptor) {
 	}
 }
 
-// recordKeptPurges counts a prepared purge as kept if its home shard will still resolve it.
+// recordKeptPurges counts a prepared purge as kept if its home shard will still resolve it. Only the log that keeps the home key
+// shows that: in a later one the purge may be finished, and a participant that asks is then told to abort.
 func recordKeptPurges(sources []*source) {
 	isPending := map[string]bool{}
 	for _, source := range sources {
 		for _, purge := range source.contents.PendingPurges {
-			isPending[purge] = true
+			key, isKnown := source.contents.HomeKeys[purge]
+			isPending[purge] = isPending[purge] || !isKnown || !isSystem(source.plan.Shard) && findNewestSource(sources, key) == source
 		}
 	}
 	for _, source := range sources {
@@ -124,6 +133,16 @@ func recordKeptPurges(sources []*source) {
 			}
 		}
 	}
+}
+
+// findNewestSource returns the source of a data shard to which planKeySpace gives key, or nil.
+func findNewestSource(sources []*source, key []byte) (newest *source) {
+	for _, next := range sources {
+		if !isSystem(next.plan.Shard) && next.plan.Shard.GetKeySpan().ContainsKey(key) && (newest == nil || next.generation > newest.generation) {
+			newest = next
+		}
+	}
+	return newest
 }
 
 // planKeySpace appends the system shards or the data shards to plan. Each key goes to the newest source that has it.
@@ -212,7 +231,7 @@ func restrictShard(plan *Plan, parent *recoverypb.ShardPlan, spans []keyspan.Spa
 		shards = append(shards, &recoverypb.ShardPlan{
 			Shard: child.Shard, UsableEntry: initialEntry, LastEntry: initialEntry,
 			KeptThrough: parent.KeptThrough, UnresolvedPurges: parent.UnresolvedPurges, UndoneEvictionBound: parent.UndoneEvictionBound,
-			ResolvedThrough: parent.ResolvedThrough,
+			ResolvedThrough: parent.ResolvedThrough, LogGaps: parent.LogGaps,
 		})
 	}
 	return shards

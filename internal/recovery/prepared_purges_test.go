@@ -37,7 +37,7 @@ func TestRecoveryGivesUpOnlyThePreparedAndLaterPurges(t *testing.T) {
 		recordKeptPurges([]*source{home, participant})
 		history := History{{StartTimestamp: 2 * keptCommit, Shards: []*recoverypb.ShardPlan{{Shard: &pb.ShardDescriptor{Id: 1}}, home.plan, participant.plan}}}
 		isGivenUp := func(id *pb.RequestId, commit uint64) bool {
-			return history.FindGivingUp(&pb.Purge{Id: "0-" + getIDSuffix(id), CommitTimestamp: commit, Spans: part.RangeDeletes}) != nil
+			return history.FindGivingUp(&pb.Purge{Id: "0-" + shardpb.GetIDSuffix(id), CommitTimestamp: commit, Spans: part.RangeDeletes}) != nil
 		}
 		require.Equal(t, test.isGivenUp, isGivenUp(preparedID, 500), name)
 		require.False(t, isGivenUp(otherID, keptCommit), name)
@@ -81,7 +81,7 @@ func TestRecoveryKeepsATwoPhasePurgeOnlyWithItsDecision(t *testing.T) {
 				if hasDecision {
 					commit = min(commit, lastTimestamp-1)
 				}
-				givingUp := history.FindGivingUp(&pb.Purge{Id: "0-" + getIDSuffix(id), CommitTimestamp: commit, Spans: spans})
+				givingUp := history.FindGivingUp(&pb.Purge{Id: "0-" + shardpb.GetIDSuffix(id), CommitTimestamp: commit, Spans: spans})
 				assert.Equal(t, test.needsDecision && !hasDecision, givingUp != nil, "%s: committed %t, decided %t", name, isCommitted, hasDecision)
 			}
 		}
@@ -97,5 +97,34 @@ func TestLogWithoutASpanKeepsNoUndecidedPurge(t *testing.T) {
 	tracker := newPurgeTracker(new(shard.State))
 	tracker.observeEntry([]*shardpb.Command{{Kind: &shardpb.Command_Write{Write: write}}}, 800, false)
 	assert.Empty(t, tracker.getContents().UncommittedPurges)
-	assert.Equal(t, []string{getIDSuffix(id)}, tracker.getContents().PreparedPurges)
+	assert.Equal(t, []string{shardpb.GetIDSuffix(id)}, tracker.getContents().PreparedPurges)
+}
+
+// The participant has lost the resolution. The home key's newest log has finished the purge, so it would answer that it has aborted.
+func TestPurgeIsPendingOnlyInTheLogThatKeepsItsHomeKey(t *testing.T) {
+	id, spans := &pb.RequestId{Sequence: 1}, []*pb.Span{{Start: []byte("h"), End: []byte("x")}}
+	write := &shardpb.Command{Kind: &shardpb.Command_Write{Write: &pb.WriteRequest{Id: id, RangeDeletes: spans}}}
+	decide := &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: id, Commit: true}}}
+	prepare := &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: &shardpb.Prepare{Part: write.GetWrite()}}}
+	makeSource := func(shardID uint64, start, end string, generation uint64, commands ...*shardpb.Command) *source {
+		descriptor := &pb.ShardDescriptor{Id: shardID, Start: []byte(start), End: []byte(end)}
+		tracker := newPurgeTracker(&shard.State{Descriptor: descriptor})
+		tracker.observeEntry(commands, 1000, true)
+		return &source{plan: &recoverypb.ShardPlan{Shard: descriptor}, contents: tracker.getContents(), generation: generation}
+	}
+	splitParent := makeSource(2, "", "m", 2, write, decide)
+	splitParent.plan.Shard.End = []byte("g")
+	for name, test := range map[string]struct {
+		homes  []*source
+		isKept bool
+	}{
+		"a newer shard has other keys":   {[]*source{makeSource(2, "", "m", 1, write, decide), makeSource(4, "k", "m", 2)}, true},
+		"a newer shard has the home key": {[]*source{makeSource(2, "", "m", 1, write, decide), makeSource(4, "g", "m", 2)}, false},
+		"a merge has replaced the log":   {[]*source{makeSource(2, "", "m", 2), makeSource(4, "g", "m", 1, write, decide)}, false},
+		"a logged split has moved it":    {[]*source{splitParent, makeSource(4, "g", "m", 2)}, false},
+	} {
+		participant := makeSource(3, "m", "", 1, prepare)
+		recordKeptPurges(append(test.homes, participant))
+		assert.Equal(t, test.isKept, len(participant.plan.UnresolvedPurges) == 0, name)
+	}
 }

@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // PurgeWindow selects the purges that overlap Span and have a commit timestamp in (After, Through].
@@ -15,8 +18,9 @@ func (history History) ListPurgeWindows() (windows []PurgeWindow) {
 	for planIndex, plan := range history {
 		common := PurgeWindow{After: plan.StartTimestamp, Through: plan.StartTimestamp}
 		for _, shard := range plan.ListDataShards() {
-			common.After = min(common.After, shard.KeptThrough)
-			if len(shard.UnresolvedPurges) > 0 || len(getLineage(planIndex, shard)) > 0 {
+			common.After = min(common.After, shard.GetLowestKeptTimestamp())
+			hasUnresolvedGap := slices.ContainsFunc(shard.LogGaps, func(gap *shardpb.LogGap) bool { return len(gap.UnresolvedPurges) > 0 })
+			if len(shard.UnresolvedPurges) > 0 || hasUnresolvedGap || len(getLineage(planIndex, shard)) > 0 {
 				windows = append(windows, PurgeWindow{Span: shard.Shard.GetKeySpan(), Through: shard.KeptThrough})
 			}
 		}

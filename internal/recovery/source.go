@@ -208,6 +208,7 @@ func extendContents(usable, extension *recoverypb.Contents) *recoverypb.Contents
 		PreparedPurges:    slices.Concat(usable.PreparedPurges, extension.PreparedPurges),
 		UndonePurgeIds:    shard.UndonePurgeIDs(usable.UndonePurgeIds).AddIDs(extension.UndonePurgeIds),
 		ResolvedTimestamp: usable.ResolvedTimestamp, HighestCutoff: max(usable.HighestCutoff, extension.HighestCutoff),
+		LogGaps: shard.LogGaps(usable.LogGaps).MergeGaps(extension.LogGaps), HomeKeys: extension.HomeKeys,
 	}
 }
 

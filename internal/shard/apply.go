@@ -103,6 +103,7 @@ func (machine *Machine) advancePosition(entry raft.Entry, header EntryHeader) er
 	if header.CommandCount > 0 && header.FirstTimestamp <= state.HighestTimestamp {
 		return fmt.Errorf("first timestamp %d is not above the highest applied timestamp %d", header.FirstTimestamp, state.HighestTimestamp)
 	}
+	state.recordLogGap(header.FirstTimestamp)
 	state.AppliedIndex, state.AppliedTerm = entry.Index, entry.Term
 	state.HighestTimestamp = max(state.HighestTimestamp, header.LastTimestamp)
 	return nil
@@ -257,6 +258,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.expireNamedRuns(timestamp)
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
+	state.LogGaps = state.LogGaps.RemoveGapsThrough(min(state.GCThreshold, hlc.Timestamp(command.GetErasedThrough())))
 	state.updateRemovedBounds(timestamp, false, hlc.Timestamp(command.GetErasedThrough()))
 }
 

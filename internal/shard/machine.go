@@ -209,7 +209,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
-		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
+		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits, LogGaps: metadata.LogGaps,
 		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals,
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
@@ -226,7 +226,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold), GcPolicy: state.GCPolicy,
-		ClusterVersion: state.ClusterVersion, Pending: state.Pending, Receipts: state.Receipts,
+		ClusterVersion: state.ClusterVersion, Pending: state.Pending, Receipts: state.Receipts, LogGaps: state.LogGaps,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp),
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),

@@ -115,6 +115,7 @@ func (state *State) addSourceState(source *State) {
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
 	state.addRemovedBounds(source)
 	state.mergeBoundary(source)
+	state.LogGaps = state.LogGaps.MergeGaps(source.LogGaps)
 	state.Seals = state.Seals.AppendSet(source.Seals)
 	state.Retention = state.Retention.AppendSet(source.Retention, source.Descriptor.Start)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)

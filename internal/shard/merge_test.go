@@ -309,6 +309,7 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"highest_cutoff":               new(inheritField("20", "30", "30")),
 	"first_point_delete_timestamp": new(inheritField("30", "20", "20")),
 	"first_range_delete_timestamp": new(inheritField("30", "20", "20")),
+	"log_gaps":                     new(inheritField("{start_timestamp: 3}", "{start_timestamp: 2}", "[{start_timestamp: 2}, {start_timestamp: 3}]")),
 	"cluster_version":              new(inheritField("2", "2", "2")),
 	"undone_purge_ids":             new(inheritField("['a', 'c']", "['b', 'c']", "['a', 'b', 'c']")),
 	"named_runs":                   new(inheritField(targetNamedRuns, sourceNamedRuns, joinedNamedRuns)),

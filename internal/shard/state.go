@@ -60,6 +60,8 @@ type State struct {
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
+	// LogGaps is empty in a system shard. Split-off shards inherit it.
+	LogGaps LogGaps
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
 	// Merge is nil unless the shard takes part in one.

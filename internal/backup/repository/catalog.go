@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // AddChangeFiles adds the writer's new change files to the catalog, which the next checkpoint stores. It omits the known
@@ -138,12 +139,17 @@ func (extender runExtender) addPiece(name FileName, piece *backuppb.Piece) {
 		(catalog.Runs[index].LastSequence == name.Sequence || catalog.Runs[index].LastSequence+1 == name.Sequence) {
 		extended := proto.CloneOf(catalog.Runs[index])
 		extended.LastSequence, extended.EndTimestamp, catalog.Runs[index] = name.Sequence, piece.EndTimestamp, extended
+		for _, gap := range piece.LogGaps {
+			if !slices.ContainsFunc(extended.LogGaps, func(known *shardpb.LogGap) bool { return proto.Equal(known, gap) }) {
+				extended.LogGaps = append(extended.LogGaps, gap)
+			}
+		}
 		return
 	}
 	extender.lastIndexes[key] = len(catalog.Runs)
 	catalog.Runs = append(catalog.Runs, &backuppb.Run{
 		Stream: key.stream, FirstSequence: name.Sequence, LastSequence: name.Sequence,
-		Span: piece.Span, StartTimestamp: piece.StartTimestamp, EndTimestamp: piece.EndTimestamp,
+		Span: piece.Span, StartTimestamp: piece.StartTimestamp, EndTimestamp: piece.EndTimestamp, LogGaps: piece.LogGaps,
 	})
 }
 

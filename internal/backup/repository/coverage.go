@@ -19,8 +19,12 @@ type Region struct {
 	Periods []Period
 	// branches has the periods that begin with a recovery, even those whose change files have yet to reach their start.
 	branches []Period
-	// changes are ordered by their start timestamps.
+	// changes are ordered by getRunStart.
 	changes []*backuppb.Run
+	// LostGapEnd is the newest time from which the region's shard has served without writes that the runs have, or zero.
+	LostGapEnd uint64
+	// lostGapEnds has that time for each run that reaches such a gap.
+	lostGapEnds map[*backuppb.Run]uint64
 }
 
 // Period says that a region is covered from StartTimestamp through EndTimestamp, by a start state and the changes of one writer.
@@ -70,14 +74,17 @@ func ListRegions(catalog *backuppb.Catalog, span keyspan.Span) iter.Seq[*Region]
 
 // addRuns reorders runs, and ends the region with the first of them.
 func (region *Region) addRuns(runs []*backuppb.Run, terms terms) {
-	slices.SortStableFunc(runs, func(left, right *backuppb.Run) int { return cmp.Compare(left.StartTimestamp, right.StartTimestamp) })
+	region.findLostGaps(runs)
+	slices.SortStableFunc(runs, func(left, right *backuppb.Run) int {
+		return cmp.Compare(region.getRunStart(left), region.getRunStart(right))
+	})
 	var bases []*backuppb.Run
 	for _, run := range runs {
 		region.Span = region.Span.Intersect(run.Span.GetKeySpan())
-		if Stream(run.Stream).IsBase() {
-			bases = append(bases, run)
-		} else {
+		if !Stream(run.Stream).IsBase() {
 			region.changes = append(region.changes, run)
+		} else if region.getRunStart(run) <= run.EndTimestamp {
+			bases = append(bases, run)
 		}
 	}
 	slices.SortStableFunc(bases, func(left, right *backuppb.Run) int { return cmp.Compare(left.EndTimestamp, right.EndTimestamp) })
@@ -153,7 +160,7 @@ func (region *Region) listChanges(period Period) iter.Seq[*backuppb.Run] {
 	return func(yield func(*backuppb.Run) bool) {
 		reached := period.getChangeStart()
 		for _, run := range region.changes {
-			if run.StartTimestamp <= reached && reached < run.EndTimestamp && Stream(run.Stream).GetWriterID() == period.WriterID {
+			if region.getRunStart(run) <= reached && reached < run.EndTimestamp && Stream(run.Stream).GetWriterID() == period.WriterID {
 				reached = run.EndTimestamp
 				if !yield(run) {
 					return

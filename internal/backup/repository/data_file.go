@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/rowblock"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const (
@@ -53,11 +54,11 @@ func (builder *FileBuilder) finishBlock() {
 }
 
 // FinishPiece makes a piece of the records since the last call, even if there are none. See backuppb.Piece.
-func (builder *FileBuilder) FinishPiece(span keyspan.Span, start, end hlc.Timestamp) {
+func (builder *FileBuilder) FinishPiece(span keyspan.Span, start, end hlc.Timestamp, logGaps ...*shardpb.LogGap) {
 	builder.finishBlock()
 	blocks := builder.payload[builder.pieceOffset:]
 	builder.pieces = append(builder.pieces, &backuppb.Piece{
-		Span: pb.NewSpan(span), StartTimestamp: uint64(start), EndTimestamp: uint64(end),
+		Span: pb.NewSpan(span), StartTimestamp: uint64(start), EndTimestamp: uint64(end), LogGaps: logGaps,
 		Offset: uint64(builder.pieceOffset), ByteCount: uint64(len(blocks)), Checksum: xxhash.Sum64(blocks),
 	})
 	builder.pieceOffset = len(builder.payload)

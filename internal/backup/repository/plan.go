@@ -27,6 +27,8 @@ type Coverage struct {
 	ChangeEnd uint64
 	// highestStart is the highest start of a part's last period.
 	highestStart uint64
+	// lostGapEnd is the highest Region.LostGapEnd.
+	lostGapEnd uint64
 }
 
 // ComputeCoverage returns the coverage of span.
@@ -41,7 +43,7 @@ func ComputeCoverage(catalog *backuppb.Catalog, span keyspan.Span) (coverage Cov
 		}
 		coverage = Coverage{
 			periods, appendStaleSpan(coverage.Ends, region.Span, end), max(coverage.Highest, end), max(coverage.ChangeEnd, region.GetChangeEnd()),
-			max(coverage.highestStart, start),
+			max(coverage.highestStart, start), max(coverage.lostGapEnd, region.LostGapEnd),
 		}
 	}
 	return coverage
@@ -147,7 +149,10 @@ func selectTimestamp(coverage Coverage, allowsStale bool) (uint64, *pb.Error) {
 	case allowsStale:
 		return newest, nil
 	}
-	if newest+uint64(MaxLag) < coverage.Highest {
+	if newest < coverage.lostGapEnd {
+		return 0, pb.NewInvalidError("all keys are covered through %s, but a shard has lost writes from before %s, and served without them; "+
+			"choose a time with --at, or use --allow-stale", formatTimestamp(newest), formatTimestamp(coverage.lostGapEnd))
+	} else if newest+uint64(MaxLag) < coverage.Highest {
 		return 0, pb.NewInvalidError("all keys are covered through %s, but some through %s; choose a time with --at, or use --allow-stale",
 			formatTimestamp(newest), formatTimestamp(coverage.Highest))
 	} else if newest+uint64(MaxLag) < coverage.ChangeEnd {

@@ -31,7 +31,7 @@ func (schedule *ErasureSchedule) SetClusterWatermarks(cluster watermark.Map) {
 // getBoundWatermark returns AdvanceGC.ErasedThrough. It is zero if a merge may add other keys before the command is applied.
 func (schedule *ErasureSchedule) getBoundWatermark(local Shard) hlc.Timestamp {
 	state := local.Replica.GetState()
-	if len(state.RemovedBounds) == 0 || !version.BoundWatermarks.IsEnabled(state.ClusterVersion) ||
+	if len(state.RemovedBounds)+len(state.LogGaps) == 0 || !version.BoundWatermarks.IsEnabled(state.ClusterVersion) ||
 		state.Merge != nil || local.Replica.HasUnappliedChange() {
 		return 0
 	}

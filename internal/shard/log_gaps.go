@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+// Voters that all return to old disks need a recovery election, and cannot tell that from a power loss. Its winner logs a Rejoin
+// just above the end of its log, and then a timestamp from its clock. A purge or a backup file from between the two is lost.
+
+// maxLogGapCount is part of the replicated format.
+const maxLogGapCount = 16
+
+// LogGaps is sorted by start timestamp, and immutable.
+type LogGaps []*shardpb.LogGap
+
+// AddGap returns gaps after the entry with firstTimestamp, which follows the Rejoin of all replicas at rejoinTimestamp.
+// preparedPurges is sorted. The first election of a cluster adds nothing.
+func (gaps LogGaps) AddGap(rejoinTimestamp, firstTimestamp hlc.Timestamp, preparedPurges []string) LogGaps {
+	if firstTimestamp <= rejoinTimestamp+1 || rejoinTimestamp < hlc.MinValidTimestamp.Add(time.Second) {
+		return gaps
+	}
+	return gaps.MergeGaps(LogGaps{{StartTimestamp: uint64(rejoinTimestamp), EndTimestamp: uint64(firstTimestamp), UnresolvedPurges: preparedPurges}})
+}
+
+// MergeGaps returns the union of gaps and other. Beyond maxLogGapCount, one gap replaces the oldest two, and excludes more than they do.
+func (gaps LogGaps) MergeGaps(other LogGaps) LogGaps {
+	merged := slices.Concat(gaps, other)
+	slices.SortStableFunc(merged, func(left, right *shardpb.LogGap) int {
+		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), cmp.Compare(left.EndTimestamp, right.EndTimestamp))
+	})
+	merged = slices.CompactFunc(merged, func(left, right *shardpb.LogGap) bool { return proto.Equal(left, right) })
+	for ; len(merged) > maxLogGapCount; merged = merged[1:] {
+		first, second := merged[0], merged[1]
+		merged[1] = &shardpb.LogGap{
+			StartTimestamp: first.StartTimestamp, EndTimestamp: max(first.EndTimestamp, second.EndTimestamp),
+			UnresolvedPurges: slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.UnresolvedPurges, second.UnresolvedPurges)))),
+		}
+	}
+	return merged
+}
+
+// ResolvePurge returns gaps after the shard has applied its part of the purge with idSuffix.
+func (gaps LogGaps) ResolvePurge(idSuffix string) LogGaps {
+	for index, gap := range gaps {
+		if position, isFound := slices.BinarySearch(gap.UnresolvedPurges, idSuffix); isFound {
+			insertion, _ := slices.BinarySearch(gap.ResolvedPurges, idSuffix)
+			gaps = slices.Clone(gaps)
+			gaps[index] = &shardpb.LogGap{
+				StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp,
+				UnresolvedPurges: slices.Delete(slices.Clone(gap.UnresolvedPurges), position, position+1),
+				ResolvedPurges:   slices.Insert(slices.Clone(gap.ResolvedPurges), insertion, idSuffix),
+			}
+		}
+	}
+	return gaps
+}
+
+// RemoveGapsThrough returns the gaps that end above timestamp.
+func (gaps LogGaps) RemoveGapsThrough(timestamp hlc.Timestamp) LogGaps {
+	return slices.DeleteFunc(slices.Clone(gaps), func(gap *shardpb.LogGap) bool { return gap.EndTimestamp <= uint64(timestamp) })
+}
+
+// MayLackPurge reports whether the shard may have lost its part of the purge with idSuffix and commitTimestamp.
+func (gaps LogGaps) MayLackPurge(idSuffix string, commitTimestamp uint64) bool {
+	return slices.ContainsFunc(gaps, func(gap *shardpb.LogGap) bool {
+		return slices.Contains(gap.UnresolvedPurges, idSuffix) || gap.ContainsTimestamp(commitTimestamp) && !slices.Contains(gap.ResolvedPurges, idSuffix)
+	})
+}
+
+// ListBounds returns the gaps that overlap the time from after to through, without their purges.
+func (gaps LogGaps) ListBounds(after, through hlc.Timestamp) (bounds LogGaps) {
+	for _, gap := range gaps {
+		if gap.StartTimestamp < uint64(through) && uint64(after) < gap.EndTimestamp {
+			bounds = append(bounds, &shardpb.LogGap{StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp})
+		}
+	}
+	return bounds
+}
+
+// recordLogGap precedes the entry with firstTimestamp.
+func (state *State) recordLogGap(firstTimestamp hlc.Timestamp) {
+	if state.Rejoins.GetTimestamp(0) != state.HighestTimestamp || !version.LogGaps.IsEnabled(state.ClusterVersion) ||
+		state.Descriptor.GetShardID().IsSystem() {
+		return
+	}
+	var preparedPurges []string
+	for _, prepared := range state.Prepared {
+		if shardpb.HasDeletes(prepared.Part) {
+			preparedPurges = append(preparedPurges, shardpb.GetIDSuffix(prepared.Part.Id))
+		}
+	}
+	slices.Sort(preparedPurges)
+	state.LogGaps = state.LogGaps.AddGap(state.HighestTimestamp, firstTimestamp, preparedPurges)
+}
+
+// resolveInLogGaps follows the commit of prepared.
+func (state *State) resolveInLogGaps(prepared *PreparedWrite) {
+	if count := len(state.LogGaps); count > 0 && prepared.Timestamp < state.LogGaps[count-1].EndTimestamp {
+		state.LogGaps = state.LogGaps.ResolvePurge(shardpb.GetIDSuffix(prepared.Part.Id))
+	}
+}
