@@ -59,7 +59,7 @@ func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWi
 		unread.Span.Start = read.Span.End
 		if bytes.Equal(read.Span.End, window.Span.End) || isFull() {
 			window.Span.End = read.Span.End
-			file.FinishPiece(window.Span, window.After, window.Through)
+			file.FinishPiece(window.Span, window.After, window.Through, reader.State.LogGaps.ListBounds(window.After, window.Through)...)
 			return window, nil
 		}
 	}

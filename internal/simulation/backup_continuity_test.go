@@ -185,7 +185,7 @@ func TestPurgeIsGivenUpIfItsShardHasServedOnOldDisks(t *testing.T) {
 	require.Nil(t, refusal)
 	require.Len(t, rows, 1, "the recovery has lost the purge")
 	state := source.getPurgeState(source.machines[0], lost.Id)
-	assert.Equal(knownbug.ExpectFailure(t, "lost-purge-reported-erased"), pb.PurgeState_PURGE_STATE_GIVEN_UP.String(), state.String())
+	assert.Equal(t, pb.PurgeState_PURGE_STATE_GIVEN_UP.String(), state.String())
 }
 
 func TestSuccessorContinuesOnlyTheChangeFilesThatItsDirectoryKnows(t *testing.T) {
@@ -203,10 +203,10 @@ func TestRestoreLacksTheWritesThatAShardHasLostUnderACurrentDirectory(t *testing
 				source.recoverWithoutBases()
 			}
 			source.runFor(maxBackupLag)
-			expectation, target := knownbug.ExpectFailure(t, "rolled-back-shard-continues-change-files"), source.startNextCluster()
+			target := source.startNextCluster()
 			if target.tryRestore(new(pb.RestoreClusterRequest)) == nil {
 				require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
-				assert.Equal(expectation, source.scanAllRows(), target.scanAllRows())
+				assert.Equal(t, source.scanAllRows(), target.scanAllRows())
 			}
 		})
 	}

@@ -17,7 +17,7 @@ the writes which they lack. `CheckWriterHistory` reads the same record, so a liv
   The default restore is then refused until the span has a base.
 
 Recording nothing whenever the directory is older than the ledger was rejected by argument: it refuses every recovery that gives up writes, even if no shard has served since.
-The directory is no witness if [it has not been rolled back](rolled-back-shard-continues-change-files.md).
+The directory is no witness if it has not been rolled back. [The gaps of the log](rolled-back-shard-continues-change-files.md) cover that case.
 
 **Test:** `TestShardThatHasServedOnOldDisksContinuesNoChangeFiles` and `TestSuccessorContinuesOnlyTheChangeFilesThatItsDirectoryKnows` in `internal/simulation`. Both also check `CheckWriterHistory`.
 On four processes, the restore was refused, and it equalled the successor if the shard had not served.

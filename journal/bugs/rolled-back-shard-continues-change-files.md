@@ -1,19 +1,25 @@
-# A shard that serves on old disks continues the change files of the writes that it has lost
+# A shard that served on old disks continued the change files of the writes that it had lost
 
-State: open
+State: fixed
 
-**Found by:** a model tester of the successors, by reading. It was reproduced in the simulation only.
+**Found by:** a model tester of the successors, by reading.
 
-**How it shows:** All voters of a data shard return to old disks and serve again, while the directory keeps its own. That exceeds the fault model. Until the span has a new base,
-a restore succeeds, and has both the lost writes and the later ones. This holds with and without a later `recover`. Release 0.10.0 refused the default restore after a `recover`.
+**How it showed:** All voters of a data shard returned to old disks and served again, while the directory kept its own. That exceeds the fault model. Until the span had a new base,
+a restore succeeded, and had both the lost writes and the later ones, with and without a later `recover`.
 
-**Cause:** A change file names a span and an interval, but not the log from which it came. The shard's timestamps pass the lost interval, so its new files continue the old ones.
-[The check at a take-over](restore-has-given-up-writes.md) relies on the directory, which here knows the lost writes' files as its own. By reading, it also misses a shard whose disks are older than
-the directory's if the ledger has no segment that the directory lacks, or if the original ran on while the copies served.
+**Cause:** A change file named a span and an interval, but not the log from which it came. The shard's timestamps passed the lost interval, so its new files continued the old ones.
 
-**Possible fix:** Let each piece name a position and a digest of its shard's log, and each shard keep what proves that it has passed that position. That changes two formats, and was not attempted.
-Refusing after every recovery would hide only one of the two cases, and would leave [every successor's writes without a backup](successor-unprotected-writes.md) until its bases exist.
+**Fix:** Each piece names the [gaps of its shard's log](lost-purge-reported-erased.md) that it overlaps. A run that ends inside a gap without naming it has entries that the shard has lost.
+The runs that name the gap then count only from its end, so the span gets a new base at the next plan, and the default restore is refused until then. The lost writes stay restorable with `--at`.
+A successor continues such a span from the gap's start.
 
-**Workaround:** Run `tidemark backup create` after any return to old disks.
+A writer could instead compare its gaps with the repository. That was rejected because every node would read every other's files after each power loss,
+which `TestChangeFilesResumeAfterAPowerLossWithoutReadingTheLedger` forbids.
 
-**Test:** `TestRestoreLacksTheWritesThatAShardHasLostUnderACurrentDirectory` in `internal/simulation` is expected to fail.
+**Limits:** Those of the log gaps. It also misses the files of original voters that run on while their copies serve, once those files have passed the gap's end.
+
+**Tests:** `TestRestoreLacksTheWritesThatAShardHasLostUnderACurrentDirectory`, `TestLostWritesStayRestorableAndTheLaterOnesGetANewBase` and
+`TestSuccessorContinuesTheChangeFilesFromBeforeAShardsLostWrites` in `internal/simulation`. On six processes, the restore had the lost row before the fix, and equalled the cluster with it.
+A write after the return was covered after 13 s, and after 7 s on current disks, which needed no new base.
+
+**Cost:** 20 bytes in each piece and run that reaches a gap, from cluster version 6. A power loss needs no further request.
