@@ -162,7 +162,8 @@ func (service *Service) describeRecoveries(ledger *repository.Ledger, plans reco
 		knownThrough = max(knownThrough, period.EndTimestamp)
 	}
 	isDirectoryOld := service.mayPrecedeLedger(ledger) || status.GetIsFenced()
-	builder, limits := watermark.NewBuilder(hlc.MaxTimestamp), watermark.NewBuilder(hlc.Timestamp(knownThrough))
+	builder, limits := watermark.NewBuilder(hlc.MaxTimestamp), watermark.NewBuilder(hlc.MaxTimestamp)
+	limits.AddAllKeys(hlc.Timestamp(knownThrough))
 	for _, plan := range plans {
 		for _, shard := range plan.ListDataShards() {
 			builder.AddSpan(shard.Shard.GetKeySpan(), hlc.Timestamp(shard.ResolvedThrough))

@@ -18,7 +18,12 @@ import (
 )
 
 func startConfiguredBackupCluster(t *testing.T, configure func(*parameters)) *backupCluster {
-	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: 1, Log: getEventWriter()})}}
+	return startBackupClusterAtVersion(t, 0, configure)
+}
+
+// startBackupClusterAtVersion uses the latest version if clusterVersion is zero.
+func startBackupClusterAtVersion(t *testing.T, clusterVersion uint32, configure func(*parameters)) *backupCluster {
+	started := &backupCluster{scenario: &scenario{t: t, cluster: newCluster(Options{Seed: 1, Log: getEventWriter(), ClusterVersion: clusterVersion})}}
 	started.store = started.useRepository(map[string][]byte{})
 	started.parameters = getScenarioParameters()
 	configure(&started.parameters)
@@ -108,12 +113,14 @@ type diskRollback struct {
 	losesSegments bool
 	// runLostOperations, unless it is nil, runs after the shard's disks are copied.
 	runLostOperations func(*backupCluster)
+	// clusterVersion is the latest if it is zero.
+	clusterVersion uint32
 }
 
 // startShardOnOldDisks returns a cluster whose data shard has served after rollback, and the commit timestamp of a lost write.
 func startShardOnOldDisks(t *testing.T, rollback diskRollback) (_ *backupCluster, lostCommit uint64) {
 	t.Parallel()
-	source := startConfiguredBackupCluster(t, configureSevenMachinesThatGiveUpEntries)
+	source := startBackupClusterAtVersion(t, rollback.clusterVersion, configureSevenMachinesThatGiveUpEntries)
 	source.assignVoters(identity.DirectoryShardID, 3, 4, 5)
 	source.assignVoters(firstShard, 0, 1, 2)
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })

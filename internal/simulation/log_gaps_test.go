@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // restartOnDisks reboots all machines, and calls replaceDisks while they are off.
@@ -100,6 +101,14 @@ func TestSuccessorContinuesTheChangeFilesFromBeforeAShardsLostWrites(t *testing.
 	source, lostCommit := startShardOnOldDisks(t, diskRollback{losesSegments: true, runLostOperations: func(source *backupCluster) {
 		source.failFiles("bases/")
 	}})
+	source.recoverWithoutBases()
+	assert.NotNil(t, source.readRepository(source.store.Files).CheckWriterHistory(keyspan.Span{}, lostCommit))
+	source.requireRestorableRows()
+}
+
+func TestDirectoryLimitsTheContinuedChangeFilesBeforeTheGateOfLogGaps(t *testing.T) {
+	source, lostCommit := startShardOnOldDisks(t, diskRollback{includesDirectory: true, clusterVersion: uint32(version.LogGaps) - 1})
+	require.Empty(t, source.machines[0].findReplica(firstShard).GetState().LogGaps)
 	source.recoverWithoutBases()
 	assert.NotNil(t, source.readRepository(source.store.Files).CheckWriterHistory(keyspan.Span{}, lostCommit))
 	source.requireRestorableRows()

@@ -23,3 +23,4 @@ which `TestChangeFilesResumeAfterAPowerLossWithoutReadingTheLedger` forbids.
 A write after the return was covered after 13 s, and after 7 s on current disks, which needed no new base.
 
 **Cost:** 20 bytes in each piece and run that reaches a gap, from cluster version 6. A power loss needs no further request.
+If shards merge after one, and `recover` follows before that time is erased, the successor may write their changes since the power loss again.
