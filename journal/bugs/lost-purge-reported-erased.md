@@ -22,7 +22,7 @@ Without a `recover`, the return [goes unnoticed](old-backup-undetected.md) for p
 
 **Tests:** `TestPurgeIsGivenUpIfItsShardHasServedOnOldDisks` and `TestRecoveryGivesUpOnlyThePurgeThatAShardHasLostOnOldDisks` in `internal/simulation`, and `log_gaps_test.go` in `internal/shard`
 and `internal/recovery`. On four processes, the purge was `given_up`, and the rerun removed its rows. Nine processes were recovered from disks that had been copied at staggered times under load,
-without witnesses. Before the fix, 46 of 7,618 purges that counted as kept had a row, in 7 recoveries. With it, none of 11,604 had, in 9.
+without witnesses. Before the fix, 46 of 7,618 purges that counted as kept had a row, in 7 recoveries. With it, none of 43,504 had, in 31 with four mixes of load.
 
 **Cost:** A field in the shard's metadata and in the plan: 21 bytes for each gap, at most 16 gaps, and 10 bytes for each delete that was prepared. A purge can be `given_up` needlessly if a `recover`
 follows a power loss before that time is erased, and the purge's shard has meanwhile merged with one that was down when it committed.
