@@ -11,10 +11,11 @@ import (
 
 // requireReadsAtOrAboveFeedStart starts a feed of span, and makes a latest scan of it as soon as the start is resolved.
 func (scenario *scenario) requireReadsAtOrAboveFeedStart(span *pb.Span) {
-	recorded := scenario.recordFeed(scenario.machines[0], "", &pb.WatchRequest{Span: span})
+	gateways := scenario.listRunning()
+	recorded := scenario.recordFeed(gateways[0], "", &pb.WatchRequest{Span: span})
 	require.Nil(scenario.t, recorded.failure)
 	start := recorded.resolved
-	response := scenario.serveOnGateway(scenario.machines[1], &pb.Request{Scan: &pb.ScanRequest{Span: span}})
+	response := scenario.serveOnGateway(gateways[1], &pb.Request{Scan: &pb.ScanRequest{Span: span}})
 	require.Nil(scenario.t, response.Error)
 	require.GreaterOrEqual(scenario.t, response.Scan.ReadTimestamp, start)
 }
@@ -67,4 +68,32 @@ func TestFeedWhoseStartCannotBeCommittedFailsRetryably(t *testing.T) {
 		scenario.runFor(5 * time.Second)
 		scenario.requireReadsAtOrAboveFeedStart(watchAllKeys().Span)
 	})
+}
+
+func TestFeedStartIsCommittedDespiteFaults(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*scenario){
+		"full disks": func(scenario *scenario) {
+			for _, machine := range scenario.machines {
+				scenario.setFreeDiskPercent(machine, belowReservePercent)
+			}
+			scenario.runFor(time.Second)
+		},
+		"shard ahead of the clocks": func(scenario *scenario) { scenario.moveShardAhead(scenario.listVoters()[0], 1, 3*time.Second) },
+		"merge":                     func(scenario *scenario) { scenario.offerMerge() },
+		"split": func(scenario *scenario) {
+			scenario.splitFirstShard(scenario.listVoters()[0], func(*pb.Error) {})
+		},
+		"crash of a leader": func(scenario *scenario) { scenario.listVoters()[0].kill(forever) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, configureFeeds(time.Minute), func(scenario *scenario) {
+				injectFault(scenario)
+				for range 10 {
+					scenario.requireReadsAtOrAboveFeedStart(watchAllKeys().Span)
+					scenario.requireReadsAtOrAboveFeedStart(makeKeySpan(8, 9))
+				}
+			})
+		})
+	}
 }

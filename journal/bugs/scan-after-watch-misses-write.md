@@ -16,8 +16,8 @@ The request to the shards is that of a paged scan, which is older than feeds, so
 
 Rejected by reading: starting at the timestamp of a latest read. That of an idle shard is old, and may precede the history.
 
-**Test:** `TestLatestScanIsNotBelowTheStartOfAnEarlierFeed`, `TestFeedStartsBesideAnUndecidedWriteAndAShardWithoutAQuorum` and
-`TestFeedWhoseStartCannotBeCommittedFailsRetryably` in `internal/simulation`. In the reproduction, all 300 copies are right, and all 300 with writes that cross shards.
+**Test:** `TestLatestScanIsNotBelowTheStartOfAnEarlierFeed` and the other tests of `feed_start_test.go` in `internal/simulation`, with full disks, splits, merges and crashes.
+In the reproduction, all 300 copies are right, and all 300 with writes that cross shards.
 
 **Cost:** One more request to each shard, and an empty entry on an idle one. The cutoff already needed a quorum of each; the start now also needs a leader that commits
 within 5 s, or fails with `UNAVAILABLE`, which the clients retry. Three idle nodes shared three cores, and these are the medians of nine starts in one run:
