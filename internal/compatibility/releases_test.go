@@ -20,8 +20,8 @@ const (
 	replayPackage  = "./internal/compatibility/replay"
 )
 
-// sourceArchives has the source of the baseline, which scripts/set-baseline writes, of the release since, and of the first with rolling upgrades.
-var sourceArchives = []string{"baseline.tar.gz", "release-0.10.0.tar.gz", "release-0.7.0.tar.gz"}
+// sourceArchives has the source of the baseline, which scripts/set-baseline writes, of the releases since, and of the first with rolling upgrades.
+var sourceArchives = []string{"baseline.tar.gz", "release-0.11.0.tar.gz", "release-0.10.0.tar.gz", "release-0.7.0.tar.gz"}
 
 // runForEachRelease runs test as a subtest for each of sourceArchives.
 func runForEachRelease(t *testing.T, test func(t *testing.T, sourceArchive string)) {
