@@ -92,6 +92,7 @@ func New(options Options) *Service {
 		Loop: options.Loop, Clock: options.Clock, Endpoint: options.Endpoint, Directory: options.Directory,
 	})
 	options.Store.Scheduler.SetProvenTimeSource(service.Clocks.GetProvenTime)
+	options.Store.SetClockOffsetSource(service.Clocks.RenewLease)
 	service.Retention = &retention.Service{
 		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
 		Clocks: service.Clocks, CheckGate: options.Directory.CheckGate,

@@ -20,6 +20,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/stagetrace"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -143,6 +144,8 @@ type Host struct {
 	// diskFlags and isDiskExhausted hold the DiskState.
 	diskFlags       messageFlags
 	isDiskExhausted bool
+	// renewClockOffsetLease may be nil.
+	renewClockOffsetLease func(*ClockOffsetLease) *shardpb.ClockOffset
 
 	// Method values, bound once to avoid an allocation in each cycle.
 	closeBatchesFunc, processChangedFunc, submitAppliesFunc, submitReadsFunc func()

@@ -220,6 +220,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		machine.applyGCPolicy(kind.SetGcPolicy, timestamp, result)
 	case *shardpb.Command_SetRequestPolicy:
 		machine.state.applyRequestPolicy(kind.SetRequestPolicy, timestamp)
+	case *shardpb.Command_ChangeClockOffsets:
+		machine.state.applyChangeClockOffsets(kind.ChangeClockOffsets)
 	case *shardpb.Command_ChangeSeals:
 		result.Error = machine.state.applyChangeSeals(kind.ChangeSeals, timestamp)
 	case *shardpb.Command_Rejoin:

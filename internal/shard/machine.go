@@ -216,7 +216,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds, NamedRuns: metadata.NamedRuns,
 		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
-		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore,
+		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore, ClockOffsets: metadata.ClockOffsets,
 	}
 	return state.indexRecords()
 }
@@ -233,8 +233,8 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
-		NamedRuns: state.NamedRuns,
-		Exposure:  state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
+		NamedRuns: state.NamedRuns, ClockOffsets: state.ClockOffsets,
+		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
 	}
 	for _, prepared := range state.Prepared {
 		metadata.Prepared = append(metadata.Prepared, copyPrepared(prepared, prepared.Part))

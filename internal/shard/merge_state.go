@@ -102,6 +102,7 @@ func (state *State) addSourceState(source *State) {
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
 	state.addNamedRuns(source.NamedRuns)
+	state.addClockOffsets(source.ClockOffsets)
 	if source.Restore.GetId() > state.Restore.GetId() || source.Restore.GetTimestamp() > state.Restore.GetTimestamp() {
 		state.Restore = source.Restore
 	}

@@ -316,6 +316,9 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"rejoins":                      new(inheritField("{timestamp: 5}", "{timestamp: 6}", "{timestamp: 5}")),
 	"receipts":                     {target: "{name: 'p'}", merged: "{name: 'p'}", parent: "{name: 'p'}"},
 	"boundary":                     {"{is_manual: true}", "{expiration_timestamp: 9}", "{is_manual: true}", "{is_manual: true}", ""},
+	"clock_offsets": new(inheritField(
+		"{boot_id: 1 offset: 5 time: 1}", "[{boot_id: 1 offset: 6 time: 2}, {is_elapsed_time: true offset: 7 time: 3}]",
+		"[{boot_id: 1 offset: 5 time: 2}, {is_elapsed_time: true offset: 7 time: 3}]")),
 	"gc_policy": new(inheritField(
 		"{version: 7 holds {hold {span {} timestamp: 3} history_start: 9} load_jobs {span {} as_of: 4}}",
 		"{version: 5 holds {hold {span {} timestamp: 3} history_start: 8} load_jobs {span {} as_of: 4}}",

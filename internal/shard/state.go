@@ -36,6 +36,8 @@ type State struct {
 	UndonePurgeIDs UndonePurgeIDs
 	// NamedRuns may be nil. Split-off shards inherit it.
 	NamedRuns *shardpb.NamedRuns
+	// ClockOffsets date the writes whose leader's clock the directory may not know. Split-off shards inherit them.
+	ClockOffsets []*shardpb.ClockOffset
 	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
 	HighestCutoff hlc.Timestamp
 	// Split-off shards inherit Exposure.

@@ -242,8 +242,7 @@ func TestReportedStepBackwardsRemovesNoYoungRow(t *testing.T) {
 }
 
 func TestUnreportedStepBackwardsRemovesNoYoungRow(t *testing.T) {
-	purgeCount := countEarlyPurgesAfterStepOfSecondShard(t, false)
-	assert.Zero(knownbug.ExpectFailure(t, "unreported-clock-step-removes-young-rows"), purgeCount)
+	assert.Zero(t, countEarlyPurgesAfterStepOfSecondShard(t, false))
 }
 
 func TestForwardStepOfAllClocksDeletesNoBackup(t *testing.T) {

@@ -1,19 +1,23 @@
-# A policy removes rows early if they were written during a step backwards that the directory never learned of
+# A policy removed rows early if they were written during a step backwards that the directory never learned of
 
-State: open
+State: fixed
 
-**Found by:** a model developer, while modelling the [elapsed time](../clock-history.md). It is shown only in the simulation. Release 0.10.0 has it too.
+**Found by:** a model developer, while modelling the [elapsed time](../clock-history.md). It is shown only in the simulation. Releases 0.10.0 and 0.11.0 have it.
 
 **How it showed:** The three voters of a shard were cut off from the directory, and most of their clocks were 5 minutes behind. After a minute, they took a row
 under a policy of a minute. They then restarted with right clocks, and the row was removed before it was due.
+So was a row under a new leader that had right clocks, and was cut off from the directory while its predecessor reported a step.
 
-**Cause:** Only the memory of those processes knew that their timestamps were low. The row goes early by as much as its timestamp was behind.
-By the code, so does a backup file, and a row that a shard takes just after a suspension of most of its voters, until their references have caught up.
+**Cause:** Only the memory of those processes, or the directory, knew that the timestamps were low.
 
-**Fix:** None was built. A copy on the node's disk would not suffice, because another node may lead the shard before that one returns. Timestamps that keep
-their rate until the step is stored would let one fast monotonic clock stamp ahead, and would not cover a node that starts without the directory.
-A complete fix stores the offsets in the shard's log, with its rows.
+**Fix:** From cluster version 6, a leader [logs its clock's offset before such a write](../clock-history.md#writes-without-the-directory), and the shard keeps it until the directory has it.
+That page lists the rejected designs, and the first attempt, which missed the second case.
 
-**Test:** The expected failure `TestUnreportedStepBackwardsRemovesNoYoungRow` in `internal/simulation`. `TestReportedStepBackwardsRemovesNoYoungRow` is its control.
+**Not covered, by the code:** A backup file of that time can expire early until its shard has reached the directory again. A row can go early if it is written just after a suspension of most
+of its voters, or if a merge brings it into a search that began before its offset was imported. None of these was reproduced.
 
-**Cost:** None.
+**Test:** `TestUnreportedStepBackwardsRemovesNoYoungRow` and `logged_clock_offsets_test.go` in `internal/simulation`, and `clock_offsets_test.go` in `internal/shard`.
+
+**Cost:** A command and a field of the metadata. A shard that takes writes without the directory, as just after a start, logs one more entry every 2 s, or every 750 ms while
+timestamps stand still, and one afterwards. A healthy shard logs none. If a node starts, logs a write before it reaches the directory, and loses the leadership or reboots before that offset is stored,
+nobody can tell that write's age from wrong clocks. All retention is then late for one `--keep`, by the time from that write until the next leader is ready.

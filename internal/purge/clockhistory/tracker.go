@@ -33,8 +33,11 @@ type Options struct {
 type Tracker struct {
 	options   Options
 	estimator estimator
-	// nextExchangeTime is monotonic.
-	nextExchangeTime    time.Duration
+	// The times are monotonic. reportTime is that of the last report that the directory's leader has accepted, or zero.
+	nextExchangeTime, loadTime, reportTime time.Duration
+	// storedOffset is the highest one of the setting, in the node's monotonic time. A lower one ends when its node falls silent.
+	storedOffset        time.Duration
+	imported            map[loggedOffsetKey]importedOffset
 	isLoaded, isCalling bool
 }
 
@@ -86,27 +89,39 @@ func (tracker *Tracker) runTick() {
 	options := &tracker.options
 	options.Loop.Schedule(env.GetAlignedDelay(options.Loop.GetWallTime(), sampleInterval), tracker.runTick)
 	tracker.sampleClock()
+	now := options.Loop.GetMonotonicTime()
+	tracker.storedOffset = tracker.estimator.getStoredHistory(now).getLastOffset()
+	if tracker.isLoaded && options.Directory.IsLeader() {
+		tracker.reportTime = now
+	}
 	switch {
 	case tracker.isCalling:
 	case !tracker.isLoaded:
 		tracker.isCalling = true
-		options.Directory.SyncSetting(settingName, func(failure *pb.Error) { tracker.isCalling, tracker.isLoaded = false, failure == nil })
+		options.Directory.SyncSetting(settingName, func(failure *pb.Error) {
+			tracker.isCalling, tracker.isLoaded, tracker.loadTime = false, failure == nil, options.Loop.GetMonotonicTime()
+		})
 	case !version.ClockHistory.IsEnabled(options.Directory.GetClusterVersion()):
 	case options.Directory.IsLeader():
 		tracker.storeHistory()
-	case options.Loop.GetMonotonicTime() >= tracker.nextExchangeTime:
+	case now >= tracker.nextExchangeTime:
 		tracker.sendReport()
 	}
 }
 
-// sampleClock records the lowest timestamp that the node can give a row. After a step backwards, that stands still.
 func (tracker *Tracker) sampleClock() {
-	clock, now := tracker.options.Clock, tracker.options.Loop.GetMonotonicTime()
-	var offset time.Duration
-	if clock.HasReference() {
-		offset = time.Duration(max(clock.GetReferenceTime(), clock.GetTimestamp().Add(-clock.GetMaxOffset()))) - now
+	now := tracker.options.Loop.GetMonotonicTime()
+	tracker.estimator.addSample(tracker.measureOffset(now), now)
+}
+
+// measureOffset returns the lowest timestamp that the node can give a row less now, or zero if it gives none.
+// After a step backwards, that timestamp stands still.
+func (tracker *Tracker) measureOffset(now time.Duration) time.Duration {
+	clock := tracker.options.Clock
+	if !clock.HasReference() {
+		return 0
 	}
-	tracker.estimator.addSample(offset, now)
+	return time.Duration(max(clock.GetReferenceTime(), clock.GetTimestamp().Add(-clock.GetMaxOffset()))) - now
 }
 
 func (tracker *Tracker) sendReport() {
@@ -116,9 +131,13 @@ func (tracker *Tracker) sendReport() {
 		return
 	}
 	tracker.isCalling, tracker.nextExchangeTime = true, now+exchangeInterval
-	exchangeMethod.Call(options.Endpoint, leader, tracker.estimator.newRequest(now), exchangeInterval, func(response *purgepb.ClockHistory, err error) {
+	request := tracker.estimator.newRequest(now)
+	exchangeMethod.Call(options.Endpoint, leader, request, exchangeInterval, func(response *purgepb.ClockHistory, err error) {
 		if tracker.isCalling = false; err == nil {
 			tracker.estimator.handleResponse(response, now, options.Loop.GetMonotonicTime())
+			if response.ElapsedTime != 0 && time.Duration(response.ElapsedTime-request.ElapsedTime) <= exchangeInterval {
+				tracker.reportTime = now
+			}
 		}
 	})
 }

@@ -115,9 +115,12 @@ func (enforcer *Enforcer) getSafeTime() (hlc.Timestamp, clockhistory.Steps) {
 func (enforcer *Enforcer) runTick() {
 	options := &enforcer.options
 	options.Loop.Schedule(options.MinPeriod/ticksPerPeriod, enforcer.runTick)
-	safeTime, steps := enforcer.getSafeTime()
 	now := options.Loop.GetMonotonicTime()
+	enforcer.replicas = options.Store.AppendReplicas(enforcer.replicas[:0])
+	options.Clocks.ImportLoggedOffsets(enforcer.replicas)
 	enforcer.updatePasses(now)
+	clear(enforcer.replicas)
+	safeTime, steps := enforcer.getSafeTime()
 	enforcer.stats.OverdueShardCount = 0
 	var overdueShardID identity.ShardID
 	for _, next := range enforcer.passes {
@@ -127,7 +130,9 @@ func (enforcer *Enforcer) runTick() {
 		}
 		if safeTime != 0 && !next.isActive {
 			next.hasFailed = false
-			next.scheduleSearch(safeTime, steps, now, options.MinPeriod)
+			if options.Clocks.HasImportedOffsets(next.leader) {
+				next.scheduleSearch(safeTime, steps, now, options.MinPeriod)
+			}
 		}
 	}
 	enforcer.startStep()
@@ -140,8 +145,6 @@ func (enforcer *Enforcer) updatePasses(now time.Duration) {
 		existing[next.passKey] = next
 	}
 	enforcer.passes, enforcer.stats.PolicyCount = nil, 0
-	enforcer.replicas = enforcer.options.Store.AppendReplicas(enforcer.replicas[:0])
-	defer clear(enforcer.replicas)
 	for _, local := range enforcer.replicas {
 		policies := local.GetState().Retention
 		if policies == nil || !local.IsLeader() {

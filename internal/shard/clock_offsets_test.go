@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+func TestClockOffsetIsRemovedOnlyIfUnchanged(t *testing.T) {
+	state := new(State)
+	first := []*shardpb.ClockOffset{{BootId: 1, Offset: 5, Time: 1}}
+	state.addClockOffsets(first)
+	state.addClockOffsets([]*shardpb.ClockOffset{{BootId: 1, Offset: 6, Time: 2}})
+	state.applyChangeClockOffsets(&shardpb.ChangeClockOffsets{Removed: first})
+	expected := []*shardpb.ClockOffset{{BootId: 1, Offset: 5, Time: 2}}
+	require.Equal(t, expected, state.ClockOffsets)
+	state.applyChangeClockOffsets(&shardpb.ChangeClockOffsets{Removed: expected})
+	require.Empty(t, state.ClockOffsets)
+}
+
+func TestExcessClockOffsetsKeepTheLowestTimestamp(t *testing.T) {
+	state := new(State)
+	for index := range int64(10) {
+		state.addClockOffsets([]*shardpb.ClockOffset{{BootId: uint64(index + 1), Offset: 100 + index, Time: 7}})
+		require.LessOrEqual(t, len(state.ClockOffsets), maxClockOffsetCount)
+	}
+	require.Equal(t, []*shardpb.ClockOffset{
+		{Offset: 107}, {BootId: 8, Offset: 107, Time: 7}, {BootId: 9, Offset: 108, Time: 7}, {BootId: 10, Offset: 109, Time: 7},
+	}, state.ClockOffsets)
+}
