@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
@@ -23,8 +24,13 @@ func (coordinator *Coordinator) CheckRetentionChange(change *pb.SealChange, done
 	}
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		job.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
-			if !effect.GetIsShortening() { // Only a recovery can make the shards disagree.
+			// Only a recovery can make the shards disagree. The span then has a policy if any of them has it.
+			policyID := cmp.Or(effect.GetPolicyId(), response.RetentionEffect.GetPolicyId())
+			if !effect.GetIsShortening() {
 				effect = response.RetentionEffect
+			}
+			if effect != nil {
+				effect.PolicyId = policyID
 			}
 			done(response)
 		}).start()
