@@ -87,6 +87,8 @@ type pass struct {
 	nextDeadline time.Duration
 	// isActive is set during a step, and hasFailed from a failed step until the next tick.
 	isActive, hasFailed bool
+	// hasSucceeded is set once a search has finished without a refusal. Until then, deadline may be later than that of the previous leader.
+	hasSucceeded bool
 	// refusalTime is the monotonic time of the last delete that the search has skipped because the shard refused it, or zero.
 	refusalTime time.Duration
 }
@@ -177,6 +179,9 @@ func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Step
 	version := searchVersion{state.Descriptor.GetMergeGeneration(), summary.LastChange}
 	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version || isRetryDue) || safeTime < pass.search.time {
 		next := search{class: pass.class, time: safeTime - elapsed, steps: steps}
+		if !pass.hasSucceeded {
+			next.backlogPeriod = period
+		}
 		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration && pass.refusalTime == 0 {
 			next.changedAfter = pass.version.lastChange
 		}
@@ -239,7 +244,7 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 			active.search = advanced
 		}
 		if active.search.isFinished && active.refusalTime == 0 {
-			active.deadline = active.nextDeadline
+			active.deadline, active.hasSucceeded = active.nextDeadline, true
 		}
 		enforcer.startStep()
 	}
@@ -248,6 +253,9 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 			RangeDeletes: []*pb.Span{pb.NewSpan(region.span)}, Cutoff: uint64(region.cutoff), Purge: &pb.PurgeOptions{PolicyId: region.policyID},
 		}
 		enforcer.options.Coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
+			if response.Error != nil && region.dueSearchCount > 0 {
+				active.deadline = min(active.deadline, active.nextDeadline-time.Duration(region.dueSearchCount)*advanced.backlogPeriod)
+			}
 			switch {
 			case response.Error == nil:
 				enforcer.stats.PurgeCount++

@@ -22,6 +22,8 @@ type dueRegion struct {
 	span     keyspan.Span
 	cutoff   hlc.Timestamp
 	policyID string
+	// dueSearchCount is 1 if this search is the first for which a row is due, 2 if an earlier one has left it, and 0 if that is unknown.
+	dueSearchCount int
 }
 
 // search finds the due regions of one lag class in one shard, in steps.
@@ -30,6 +32,8 @@ type search struct {
 	// time is that from which the ages are measured.
 	time  hlc.Timestamp
 	steps clockhistory.Steps
+	// backlogPeriod is the time since the previous search if another leader has made that, and otherwise zero.
+	backlogPeriod time.Duration
 	// changedAfter excludes the policies with a timestamp at or below it.
 	changedAfter hlc.Timestamp
 	// The regions below regionStart are finished, and no row from there to nextKey is due.
@@ -69,7 +73,16 @@ func (search *search) runStep(view *lsm.View, state *shard.State) (due []dueRegi
 			case err != nil:
 				return nil, err
 			case isFound:
-				due = append(due, dueRegion{keyspan.Span{Start: bytes.Clone(region.Start), End: bytes.Clone(region.End)}, cutoff, policy.GetID()})
+				found := dueRegion{span: keyspan.Span{Start: bytes.Clone(region.Start), End: bytes.Clone(region.End)}, cutoff: cutoff, policyID: policy.GetID()}
+				if search.backlogPeriod != 0 && policy.Timestamp <= search.time.Add(-search.backlogPeriod) {
+					isFound, _, err := finder.SearchSpan(region, subtractAge(cutoff, search.backlogPeriod), &rowBudget)
+					if err != nil {
+						return nil, err
+					} else if found.dueSearchCount = 1; isFound {
+						found.dueSearchCount = 2
+					}
+				}
+				due = append(due, found)
 			case resumeKey == nil:
 				search.isFinished = true
 				return due, nil
