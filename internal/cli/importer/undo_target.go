@@ -133,7 +133,7 @@ func (importer *Importer) StopPolicy(ctx context.Context, policyID string, span 
 	}
 	_, err = importer.Cluster.SetRetention(ctx, policy.Span, client.KeepForever, client.RetentionOptions{IfPolicyID: policyID})
 	if err != nil {
-		return fmt.Errorf("make %s keep its rows forever: %w", policyID, err)
+		return fmt.Errorf("make %s keep its rows forever, instead of for %s: %w", policyID, policy.Keep, err)
 	}
 	importer.PrintNotice("The span of %s now keeps its rows forever, instead of for %s.", policyID, policy.Keep)
 	return nil
