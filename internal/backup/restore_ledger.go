@@ -196,10 +196,9 @@ func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *ba
 	return err
 }
 
-// copyRules makes an undone policy keep its rows forever, under a new ID.
-func (step *restoreStep) copyRules() (err error) {
+// listRestoredRules makes an undone policy keep its rows forever, under a new ID.
+func (step *restoreStep) listRestoredRules() (rules *backuppb.SpanRules, hasStoppedPolicy bool) {
 	selected := step.record.Restore.Source
-	var rules *backuppb.SpanRules
 	_ = step.runBlocking(func() error {
 		rules = step.source.ListRules(selected.Span.GetKeySpan())
 		return nil
@@ -207,8 +206,15 @@ func (step *restoreStep) copyRules() (err error) {
 	for _, policy := range rules.Policies {
 		if slices.Contains(selected.UndonePurges, policy.Id) {
 			policy.KeepSeconds, policy.Timestamp = 0, step.record.Timestamp
+			policy.Id, hasStoppedPolicy = pb.MakePolicyID(policy.Span.GetKeySpan(), hlc.Timestamp(policy.Timestamp)), true
 		}
 	}
+	return rules, hasStoppedPolicy
+}
+
+func (step *restoreStep) copyRules() (err error) {
+	selected := step.record.Restore.Source
+	rules, _ := step.listRestoredRules()
 	if selected.Span != nil { // The keys outside it would lack their exemptions.
 		rules.Policies = repository.ClipPolicies(rules.Policies, selected.Span.GetKeySpan())
 	}
@@ -268,7 +274,7 @@ func (step *restoreStep) copySettings() (err error) {
 	return err
 }
 
-// attachSource records the marks of a take-over in the ledger, and requests new bases.
+// attachSource records the marks and the stopped policies of a take-over in the ledger, and requests new bases.
 func (step *restoreStep) attachSource() error {
 	if !step.record.Restore.TakeOver {
 		return nil
@@ -283,6 +289,12 @@ func (step *restoreStep) attachSource() error {
 	segment, isWriter := &backuppb.Segment{Summary: proto.CloneOf(ledger.State.Summary)}, step.ownsLedger(ledger)
 	segment.Summary.WriterClusterId, segment.Summary.AppendToken = uint64(step.ClusterID), 0
 	step.addRowsTimestamp(segment)
+	if rules, hasStoppedPolicy := step.listRestoredRules(); hasStoppedPolicy { // The next restore would otherwise have their rows, and remove them.
+		_ = step.runBlocking(func() error {
+			ledger.AddRuleChanges(segment, keyspan.Span{}, rules)
+			return nil
+		})
+	}
 	err := (&changeCollector{task: step.task, ledger: ledger}).addMarks(segment)
 	if err == nil && isWriter {
 		err = addURL(step.source.url, step.appendSegment(ledger, segment))
