@@ -50,6 +50,7 @@ An import adds the offset to the node's own observations, which reach the settin
 | Refusing the writes | Every outage of the directory would stop all shards. |
 | Logging only the first unreported timestamp | With right clocks, an outage of the directory and a change of leader would delay all retention by that outage. |
 | Imports by leaders only, the first attempt | A follower that is cut off from the directory could lead after the removal, and removed a young row. |
+| Comparing with the setting's lowest current offset | A reported step then logged nothing, with the same effect, on one seed of eleven. |
 
 ## The model
 

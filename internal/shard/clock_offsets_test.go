@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,14 @@ func TestExcessClockOffsetsKeepTheLowestTimestamp(t *testing.T) {
 	require.Equal(t, []*shardpb.ClockOffset{
 		{Offset: 107}, {BootId: 8, Offset: 107, Time: 7}, {BootId: 9, Offset: 108, Time: 7}, {BootId: 10, Offset: 109, Time: 7},
 	}, state.ClockOffsets)
+}
+
+func TestHigherClockOffsetsRenewNoLowOneUntilTheListIsFull(t *testing.T) {
+	state, low := new(State), &shardpb.ClockOffset{IsElapsedTime: true, Offset: 5, Time: 1}
+	state.addClockOffsets([]*shardpb.ClockOffset{low})
+	for index := range int64(maxClockOffsetCount) {
+		require.Equal(t, low, state.ClockOffsets[0])
+		state.addClockOffsets([]*shardpb.ClockOffset{{IsElapsedTime: true, Offset: (index + 1) * int64(time.Minute), Time: index + 2}})
+	}
+	require.Equal(t, []*shardpb.ClockOffset{{IsElapsedTime: true, Offset: 5, Time: 5}}, state.ClockOffsets)
 }

@@ -14,10 +14,10 @@ So was a row under a new leader that had right clocks, and was cut off from the 
 That page lists the rejected designs, and the first attempt, which missed the second case.
 
 **Not covered, by the code:** A backup file of that time can expire early until its shard has reached the directory again. A row can go early if it is written just after a suspension of most
-of its voters, or if a merge brings it into a search that began before its offset was imported. None of these was reproduced.
+of its voters, or if a merge brings it into a search that began before its offset was imported. So can a row under a leader without the directory that was down while the offset was in the shard. None of these was reproduced.
 
 **Test:** `TestUnreportedStepBackwardsRemovesNoYoungRow` and `logged_clock_offsets_test.go` in `internal/simulation`, and `clock_offsets_test.go` in `internal/shard`.
 
-**Cost:** A command and a field of the metadata. A shard that takes writes without the directory, as just after a start, logs one more entry every 2 s, or every 750 ms while
+**Cost:** A command and a field of the metadata. A shard that takes writes without the directory, as just after a start, or with a clock over 750 ms below that of the directory's leader, logs one more entry every 2 s, or every 750 ms while
 timestamps stand still, and one afterwards. A healthy shard logs none. If a node starts, logs a write before it reaches the directory, and loses the leadership or reboots before that offset is stored,
 nobody can tell that write's age from wrong clocks. All retention is then late for one `--keep`, by the time from that write until the next leader is ready.

@@ -17,7 +17,7 @@ type loggedOffsetKey struct {
 	offset, time  int64
 }
 
-// importedOffset is a logged offset in the node's monotonic time, and the time at which the node has added it.
+// importedOffset is a logged offset in the node's monotonic time, and the last time at which the node has added it.
 type importedOffset struct {
 	observation
 	importTime time.Duration
@@ -57,11 +57,15 @@ func (tracker *Tracker) ImportLoggedOffsets(replicas []*replica.Replica) {
 				if logged.IsElapsedTime && !tracker.hasElapsedTime(now) || !logged.IsElapsedTime && !local.IsReadyLeader() {
 					continue
 				}
-				imported = importedOffset{tracker.estimator.addLoggedOffset(logged, now), now}
+				imported.observation = tracker.estimator.convertLoggedOffset(logged, now)
+			}
+			if !isImported || imported.importTime < imported.endTime { // An end in the future would hide the higher offsets of other nodes.
+				tracker.estimator.local = tracker.estimator.local.addObservations(now, observation{imported.offset, min(imported.endTime, now)})
+				imported.importTime = now
 			}
 			tracker.imported[key] = imported
-			// The lease must have ended, because a later write would rely on it.
-			if tracker.reportTime > max(imported.importTime, imported.endTime) && tracker.estimator.isStored(imported.observation, now) {
+			if tracker.reportTime > imported.importTime && // The lease, on which a later write would rely, has then ended too.
+				tracker.estimator.isStored(imported.observation, now) {
 				stored = append(stored, logged)
 			}
 		}
@@ -91,27 +95,25 @@ func (tracker *Tracker) hasElapsedTime(now time.Duration) bool {
 	return tracker.isLoaded && now-tracker.loadTime >= reportWindow
 }
 
-// addLoggedOffset returns the observation that it adds. The writes of an offset whose clock the node cannot read count as just made.
-func (estimator *estimator) addLoggedOffset(logged *shardpb.ClockOffset, now time.Duration) observation {
+// convertLoggedOffset returns an observation that lasts until the end of the lease.
+// The writes of an offset whose clock the node cannot read count as just made.
+func (estimator *estimator) convertLoggedOffset(logged *shardpb.ClockOffset, now time.Duration) observation {
 	logTime := now
 	if logged.IsElapsedTime {
 		logTime = min(now, time.Duration(logged.Time)-estimator.leaderOrigin)
 	} else if logged.BootId != 0 && logged.BootId == estimator.boot.ID {
 		logTime = min(now, time.Duration(logged.Time)-estimator.boot.StartUptime)
 	}
-	added := observation{time.Duration(logged.Offset+logged.Time) - logTime, logTime + shardpb.ClockOffsetLease}
-	estimator.local = estimator.local.addObservations(now, added)
-	return added
+	return observation{time.Duration(logged.Offset+logged.Time) - logTime, logTime + shardpb.ClockOffsetLease}
 }
 
-// getStoredHistory returns the setting's observations in the node's monotonic time. They are relative to the leader's
-// elapsed time, so the delay with which the node has received the setting does not lower them.
-func (estimator *estimator) getStoredHistory(now time.Duration) history {
-	return (&snapshot{estimator.latest.stored, max(estimator.latest.origin, estimator.leaderOrigin)}).getHistory(now)
+// getStoredSnapshot returns the setting with the leader's origin, so that the delay with which the node has received it lowers no offset.
+func (estimator *estimator) getStoredSnapshot() *snapshot {
+	return &snapshot{estimator.latest.stored, max(estimator.latest.origin, estimator.leaderOrigin)}
 }
 
 // isStored reports whether the setting has an offset as low as that of added, which has lasted as long, less a report's latency.
 func (estimator *estimator) isStored(added observation, now time.Duration) bool {
-	offset, isFound := estimator.getStoredHistory(now).findLowestOffset(added.endTime - exchangeInterval)
+	offset, isFound := estimator.getStoredSnapshot().getHistory(now).findLowestOffset(added.endTime - exchangeInterval)
 	return isFound && offset <= added.offset+minStoredStep
 }

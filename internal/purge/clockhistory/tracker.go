@@ -90,7 +90,8 @@ func (tracker *Tracker) runTick() {
 	options.Loop.Schedule(env.GetAlignedDelay(options.Loop.GetWallTime(), sampleInterval), tracker.runTick)
 	tracker.sampleClock()
 	now := options.Loop.GetMonotonicTime()
-	tracker.storedOffset = tracker.estimator.getStoredHistory(now).getLastOffset()
+	stored := tracker.estimator.getStoredSnapshot()
+	tracker.storedOffset = decodeHistory(stored.stored).getLastOffset() + stored.origin
 	if tracker.isLoaded && options.Directory.IsLeader() {
 		tracker.reportTime = now
 	}
