@@ -1005,7 +1005,9 @@ type RestoreSource struct {
 	AllowStale bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// Later purges that are already undone remove their rows unless undone_purges names them. Without this field,
 	// RestoreCluster refuses to do that.
-	ApplyUndone   bool `protobuf:"varint,20,opt,name=apply_undone,json=applyUndone,proto3" json:"apply_undone,omitempty"`
+	ApplyUndone bool `protobuf:"varint,20,opt,name=apply_undone,json=applyUndone,proto3" json:"apply_undone,omitempty"`
+	// With allow_stale, RestoreCluster leaves out a span that has no base at or before timestamp, and lists it in stale_spans.
+	AllowMissing  bool `protobuf:"varint,21,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1084,13 @@ func (x *RestoreSource) GetApplyUndone() bool {
 	return false
 }
 
+func (x *RestoreSource) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
+}
+
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its timestamp is set, and its undone_purges are no names.
@@ -1090,7 +1099,8 @@ type Restore struct {
 	State    RestoreState   `protobuf:"varint,3,opt,name=state,proto3,enum=tidemark.v1.RestoreState" json:"state,omitempty"`
 	// The restore applies every purge that committed at or below this timestamp, and may apply later ones.
 	LedgerTimestamp uint64 `protobuf:"fixed64,4,opt,name=ledger_timestamp,json=ledgerTimestamp,proto3" json:"ledger_timestamp,omitempty"`
-	// The spans that are restored at an earlier time than source.timestamp.
+	// The spans that are restored at an earlier time than source.timestamp. Those with the timestamp zero are left out.
+	// Above 20, the last one encloses the others, except in the response of RestoreCluster with allow_missing.
 	StaleSpans []*StaleSpan `protobuf:"bytes,5,rep,name=stale_spans,json=staleSpans,proto3" json:"stale_spans,omitempty"`
 	// The size of the keys and values in the bases that are read, and of those that have been written.
 	BaseRowBytes     uint64 `protobuf:"varint,6,opt,name=base_row_bytes,json=baseRowBytes,proto3" json:"base_row_bytes,omitempty"`
@@ -1335,7 +1345,7 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"shardCount\x12&\n" +
 	"\x0fdue_shard_count\x18\a \x01(\rR\rdueShardCount\x12-\n" +
 	"\x12attached_timestamp\x18\b \x01(\x06R\x11attachedTimestamp\x12.\n" +
-	"\arestore\x18\t \x01(\v2\x14.tidemark.v1.RestoreR\arestore\"\xcf\x01\n" +
+	"\arestore\x18\t \x01(\v2\x14.tidemark.v1.RestoreR\arestore\"\xf4\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
@@ -1343,7 +1353,8 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\rundone_purges\x18\x04 \x03(\tR\fundonePurges\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12!\n" +
-	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\"\xc8\x05\n" +
+	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\x12#\n" +
+	"\rallow_missing\x18\x15 \x01(\bR\fallowMissing\"\xc8\x05\n" +
 	"\aRestore\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12/\n" +

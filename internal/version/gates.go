@@ -68,6 +68,8 @@ const (
 	NamedVersionIDs Gate = 5
 	// SuccessorChanges lets the change files of a successor continue those of its predecessor.
 	SuccessorChanges Gate = 5
+	// MissingSpans lets the plan of a restore leave out the spans that have no base.
+	MissingSpans Gate = 6
 	// RecoveredRoles makes a recovery keep the newest roles that one of its members has a copy of.
 	RecoveredRoles Gate = 5
 	// OrderedReads makes every latest read of several shards strict, and lets it suspend the commits of their leaders.
