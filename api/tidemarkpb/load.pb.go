@@ -473,7 +473,7 @@ type CreateLoadJobRequest struct {
 	Span *Span  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Zero for the present: at or above every acknowledged write in the span, and below every write that is sent after the call.
 	AsOf uint64 `protobuf:"fixed64,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	// How long the job lasts from now, up to 30 days. Zero means 24 hours.
+	// How long the job lasts from now, up to 30 days. Zero means 24 hours, and shortens no job.
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
 	Fence           *Fence `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
