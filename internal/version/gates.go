@@ -84,6 +84,8 @@ const (
 	InnerPolicyFences Gate = 5
 	// LogGaps makes a shard record the time that each recovery election skips, and pass it on to recovery plans and backup files.
 	LogGaps Gate = 6
+	// CountedStreams makes the ledger's segments record the last file of each change stream.
+	CountedStreams Gate = 6
 	// LoggedClockOffsets makes a shard log its leader's clock offset before a write, unless the directory has it.
 	LoggedClockOffsets Gate = 6
 )

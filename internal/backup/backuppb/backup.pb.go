@@ -140,9 +140,11 @@ type Segment struct {
 	Bases    []*Run          `protobuf:"bytes,9,rep,name=bases,proto3" json:"bases,omitempty"`
 	Expiries []*StreamExpiry `protobuf:"bytes,10,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// A take-over replaces the catalog, because readers no longer look for new files of the previous writer.
-	Catalog       *Catalog `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Catalog *Catalog `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// The change streams in which the writer has found files that no earlier segment or checkpoint counts. From cluster version 6.
+	CountedStreams []*ChangeStream `protobuf:"bytes,12,rep,name=counted_streams,json=countedStreams,proto3" json:"counted_streams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -248,6 +250,13 @@ func (x *Segment) GetExpiries() []*StreamExpiry {
 func (x *Segment) GetCatalog() *Catalog {
 	if x != nil {
 		return x.Catalog
+	}
+	return nil
+}
+
+func (x *Segment) GetCountedStreams() []*ChangeStream {
+	if x != nil {
+		return x.CountedStreams
 	}
 	return nil
 }
@@ -1521,7 +1530,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x125\n" +
 	"\x17first_writer_cluster_id\x18\x02 \x01(\x06R\x14firstWriterClusterId\"\"\n" +
 	"\x04Head\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x9b\x05\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xe6\x05\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.tidemark.backup.v1.SummaryR\asummary\x12=\n" +
 	"\breceipts\x18\x02 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\x12B\n" +
@@ -1535,7 +1544,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
 	"\bexpiries\x18\n" +
 	" \x03(\v2 .tidemark.backup.v1.StreamExpiryR\bexpiries\x125\n" +
-	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\x9b\x03\n" +
+	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\x12I\n" +
+	"\x0fcounted_streams\x18\f \x03(\v2 .tidemark.backup.v1.ChangeStreamR\x0ecountedStreams\"\x9b\x03\n" +
 	"\aSummary\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12)\n" +
 	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x127\n" +
@@ -1693,40 +1703,41 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	17, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
 	18, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
 	12, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	21, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	22, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
-	23, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
-	24, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	25, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	26, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	27, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
-	8,  // 17: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	5,  // 18: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	3,  // 19: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
-	9,  // 20: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
-	5,  // 21: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	4,  // 22: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
-	7,  // 23: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
-	6,  // 24: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
-	12, // 25: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	17, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	16, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
-	13, // 28: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
-	15, // 29: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
-	14, // 30: tidemark.backup.v1.TakeOver.recovered:type_name -> tidemark.backup.v1.RecoveredState
-	28, // 31: tidemark.backup.v1.RecoveredState.common_spans:type_name -> tidemark.v1.StaleSpan
-	28, // 32: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
-	26, // 33: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
-	29, // 34: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	30, // 35: tidemark.backup.v1.Run.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	20, // 36: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	29, // 37: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	30, // 38: tidemark.backup.v1.Piece.log_gaps:type_name -> tidemark.shard.v1.LogGap
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	16, // 10: tidemark.backup.v1.Segment.counted_streams:type_name -> tidemark.backup.v1.ChangeStream
+	21, // 11: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	22, // 12: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	23, // 13: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	24, // 14: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	25, // 15: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	26, // 16: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	27, // 17: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	8,  // 18: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	5,  // 19: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	3,  // 20: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
+	9,  // 21: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
+	5,  // 22: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	4,  // 23: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
+	7,  // 24: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
+	6,  // 25: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
+	12, // 26: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
+	17, // 27: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	16, // 28: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	13, // 29: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
+	15, // 30: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
+	14, // 31: tidemark.backup.v1.TakeOver.recovered:type_name -> tidemark.backup.v1.RecoveredState
+	28, // 32: tidemark.backup.v1.RecoveredState.common_spans:type_name -> tidemark.v1.StaleSpan
+	28, // 33: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
+	26, // 34: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
+	29, // 35: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	30, // 36: tidemark.backup.v1.Run.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	20, // 37: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	29, // 38: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	30, // 39: tidemark.backup.v1.Piece.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
