@@ -84,15 +84,8 @@ func TestChangeFilesContinueAfterAQuorumLossThatOutlastsTheHistory(t *testing.T)
 			source.putKeys(2, 9)
 			source.runFor(2 * maxBackupLag)
 
-			var expectation assert.TestingT = t
-			if outage > history {
-				expectation = knownbug.ExpectFailure(t, "quorum-loss-leaves-backup-gap")
-			}
 			target := source.startNextCluster()
-			if err := target.tryRestore(new(pb.RestoreClusterRequest)); !assert.Nil(expectation, err) {
-				require.ErrorContains(t, err, "--allow-stale")
-				return
-			}
+			require.Nil(t, target.tryRestore(new(pb.RestoreClusterRequest)))
 			require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
 			require.Equal(t, source.scanAllRows(), target.scanAllRows())
 		})

@@ -37,10 +37,8 @@ func (scheduler *Scheduler) getProvenGCTime(local Shard) hlc.Timestamp {
 		return 0
 	}
 	proven := steps.getProvenTime(history)
-	if steps.getBackupProgress != nil && !local.ID.IsSystem() {
-		if progress := steps.getBackupProgress(local.Replica.GetState().Descriptor.GetKeySpan()); progress < proven {
-			return min(proven, progress.Add(history))
-		}
+	if progress := scheduler.getBackupProgress(local); progress < proven {
+		return min(proven, progress.Add(history))
 	}
 	return proven
 }
@@ -128,6 +126,7 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	scheduler.evictResults(local, now)
 	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
 	interval, threshold := scheduler.Erasure.GetGCInterval(), scheduler.limitGCTime(local, physicalTime).Add(-scheduler.getShardHistory(local))
+	threshold = scheduler.limitThresholdByBackups(local, threshold)
 	isBoundDue := local.ID == identity.DirectoryShardID && state.GCThreshold < scheduler.Erasure.early.DirectoryThreshold
 	if isBoundDue {
 		threshold = max(threshold, scheduler.Erasure.early.DirectoryThreshold)

@@ -42,6 +42,7 @@ type ShardState struct {
 	nextGCTime, nextEvictionTime  time.Duration
 	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
 	maxStartTime hlc.Timestamp
+	backupWait   backupWait
 	// sweepNumber is that of the last sweep that has visited the shard, and measured usage.
 	sweepNumber, previousSweepNumber uint64
 	usage                            shardUsage
@@ -132,6 +133,7 @@ func (scheduler *Scheduler) SweepReplicas(now time.Duration) {
 			scheduler.Executor.Submit(env.TaskBackground, merge)
 		}
 		local.Replica.OfferCatchUp()
+		scheduler.measureBackupWait(local, gcTime)
 		if local.Replica.IsLeader() {
 			scheduler.ProposeMaintenance(local, gcTime, now)
 		} else if local.isDue(leaderQuerySweepCount) {
