@@ -140,33 +140,54 @@ func (service *Service) getRecoveryTimestamp() hlc.Timestamp {
 }
 
 // runRounds starts at the same times on all nodes, so that the spans are covered equally far. It does not wait for the next of
-// those times if a round has outlasted it, or the node has begun to lead a shard that has missed one.
+// those times if a round has outlasted it, the node has begun to write a shard that has missed one, or probes have succeeded since a failure.
 func (writer *changeWriter) runRounds(task *task) {
 	for writer.isCurrent() {
-		interval, leaders := writer.getInterval(), writer.listLedShards()
+		interval, written := writer.getInterval(), writer.listWrittenShards()
 		margin := interval / 8 // A round that the clocks' drift has started early stands for the next time.
 		phase := time.Duration(writer.Clock.GetPhysicalTime().Add(margin)%hlc.Timestamp(interval)) - margin
 		nextTime := writer.Loop.GetMonotonicTime() + interval - phase
 		if writer.Clock.HasReference() {
 			writer.reportError(writer.runRound(task))
 		}
-		for writer.Loop.GetMonotonicTime() < nextTime && !writer.hasNewLateShard(leaders) {
+		for writer.Loop.GetMonotonicTime() < nextTime && !writer.hasNewLateShard(written) {
 			task.sleep(min(nextTime-writer.Loop.GetMonotonicTime(), writer.Tuning.LedgerInterval/2))
+			if attempts := &writer.writeMonitor.attempts[liveChangeWrite]; writer.isPending(attempts) && attempts.needsRetry() {
+				break
+			}
 		}
 	}
 }
 
-// hasNewLateShard reports whether the node leads a shard outside previous whose change files have missed a round.
+// hasNewLateShard reports whether the node writes a shard outside previous whose change files have missed a round.
 func (writer *changeWriter) hasNewLateShard(previous []*replica.Replica) bool {
 	isPrevious := make(map[*replica.Replica]bool, len(previous))
-	for _, leader := range previous {
-		isPrevious[leader] = true
+	for _, local := range previous {
+		isPrevious[local] = true
 	}
 	lateTimestamp := writer.Clock.GetPhysicalTime().Add(-writer.getInterval() - writer.Tuning.LedgerInterval)
-	return slices.ContainsFunc(writer.listLedShards(), func(leader *replica.Replica) bool {
-		return !isPrevious[leader] && slices.ContainsFunc(writer.progress.listParts(leader.GetState().Descriptor.GetKeySpan()),
-			func(part watermark.Span) bool { return part.Timestamp < lateTimestamp })
+	return slices.ContainsFunc(writer.listWrittenShards(), func(local *replica.Replica) bool {
+		return !isPrevious[local] && writer.getChangeProgress(local.GetState().Descriptor.GetKeySpan()) < lateTimestamp
 	})
+}
+
+// listWrittenShards returns the led shards, and the followed ones that have missed two rounds while a replica's node cannot write.
+// The next leaders may share that fault, and each would need some seconds to notice it.
+func (writer *changeWriter) listWrittenShards() []*replica.Replica {
+	lateTimestamp := writer.getFollowerCutoff()
+	return slices.DeleteFunc(writer.Store.AppendReplicas(nil), func(local *replica.Replica) bool {
+		state := local.GetState()
+		if local.GetShardID().IsSystem() || state.IsFrozen() {
+			return true
+		}
+		return !local.IsLeader() && !(local.HasLeader() && local.Inspect().IsVerified && writer.getChangeProgress(state.Descriptor.GetKeySpan()) < lateTimestamp &&
+			slices.ContainsFunc(state.Descriptor.ListNodes(), writer.hasWriteFault))
+	})
+}
+
+// getFollowerCutoff returns the progress below which a follower may write a span.
+func (writer *changeWriter) getFollowerCutoff() hlc.Timestamp {
+	return writer.Clock.GetPhysicalTime().Add(-2 * writer.getInterval())
 }
 
 func (writer *changeWriter) reportError(err error) {
@@ -195,18 +216,18 @@ func (service *Service) listLedShards() []*replica.Replica {
 	})
 }
 
-// advanceShards waits until each led shard has applied at least now, but only for a part of the interval.
+// advanceShards waits until each written shard has applied at least now, but only for a part of the interval.
 func (writer *changeWriter) advanceShards(task *task, now hlc.Timestamp) {
-	leaders := writer.listLedShards()
-	timestamps := writer.chooseRoundTimestamps(leaders, now)
-	if len(leaders) == 0 {
+	written := writer.listWrittenShards()
+	timestamps := writer.chooseRoundTimestamps(written, now)
+	if len(written) == 0 {
 		return
 	}
 	_ = task.awaitCall(func(done func(*pb.Error)) {
-		waitingCount, finish := len(leaders), sync.OnceFunc(func() { done(nil) })
+		waitingCount, finish := len(written), sync.OnceFunc(func() { done(nil) })
 		writer.Loop.Schedule(writer.getInterval()/8, finish)
-		for index, leader := range leaders {
-			leader.WaitUntilReadable(nil, timestamps[index], func(*pb.Error) {
+		for index, local := range written {
+			local.WaitUntilReadable(nil, timestamps[index], func(*pb.Error) {
 				waitingCount--
 				if waitingCount == 0 {
 					finish()
@@ -216,15 +237,16 @@ func (writer *changeWriter) advanceShards(task *task, now hlc.Timestamp) {
 	})
 }
 
-// listWindows returns the unwritten changes of the led shards. The lagging ones begin below liveStart or the history.
+// listWindows returns the unwritten changes of the written shards. The lagging ones begin below liveStart or the history, and only leaders write them.
 func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lagging []shardWindow) {
-	for _, leader := range writer.listLedShards() {
-		state := leader.GetState()
+	followerCutoff := writer.getFollowerCutoff()
+	for _, local := range writer.listWrittenShards() {
+		state := local.GetState()
 		spans := []keyspan.Span{state.Descriptor.GetKeySpan()}
 		blocked, blockedThrough := writer.listUnresolvedSpans(state, now)
 		hasManyGaps := len(blocked) > maxUnresolvedSpanCount
 		if hasManyGaps {
-			blocked = joinUnchangedGaps(blocked, writer.gapScans[leader.GetShardID()])
+			blocked = joinUnchangedGaps(blocked, writer.gapScans[local.GetShardID()])
 		}
 		if len(blocked) > 0 {
 			spans = subtractSpans(spans, blocked)
@@ -235,12 +257,14 @@ func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lag
 				resolved = state.GetResolvedTimestamp(span)
 			}
 			for _, part := range writer.progress.listParts(span) {
-				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, leader}, len(live)-1
+				next, last := shardWindow{lsm.ChangeWindow{Span: part.Span, After: part.Timestamp, Through: resolved}, local}, len(live)-1
 				switch {
-				case resolved <= next.After:
+				case resolved <= next.After, !local.IsLeader() && next.After >= followerCutoff:
 				case next.After < max(liveStart, getHistoryStart(state)):
-					lagging = append(lagging, next)
-				case last >= 0 && live[last].replica == leader && bytes.Equal(live[last].Span.End, part.Start):
+					if local.IsLeader() {
+						lagging = append(lagging, next)
+					}
+				case last >= 0 && live[last].replica == local && bytes.Equal(live[last].Span.End, part.Start):
 					live[last].Span.End, live[last].After = part.End, min(live[last].After, next.After)
 				default:
 					live = append(live, next)

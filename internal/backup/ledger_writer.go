@@ -93,13 +93,18 @@ func (writer *ledgerWriter) runRound() error {
 	segment.Summary.Schedule = writer.target.Status.Repository.Schedule
 	markError := writer.collector.addMarks(segment)
 	err := cmp.Or(markError, writer.collector.addChanges(segment, writer.target.Status.RequestedTimestamp))
+	// A new writer's first survey cannot advance ledger_timestamp yet. After a handover no time remains to append an empty segment first.
+	if err == nil && !writer.hasAppended && writer.collector.isBehind && hasOnlySummary(segment) {
+		markError = writer.collector.addMarks(segment)
+		err = cmp.Or(markError, writer.collector.addChanges(segment, writer.target.Status.RequestedTimestamp))
+	}
 	segment.Bases = writer.bases.takeFinishedRuns()
 	listing := writer.expirer.takeListing()
 	if listing != nil {
 		writer.addExpiries(segment, listing)
 	}
 	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog, segment.Expiries...)
-	isIdle := segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT() && listing == nil &&
+	isIdle := hasOnlySummary(segment) && listing == nil &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now := writer.Loop.GetMonotonicTime()
 	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {
@@ -107,11 +112,7 @@ func (writer *ledgerWriter) runRound() error {
 			writer.hasFailed = true
 			return err
 		}
-		// A directory that was unmounted or replaced would accept the segment.
-		_, appendError := writer.openRepository(writer.getURL(), writer.target.RepositoryId)
-		if appendError == nil {
-			appendError = addURL(writer.getURL(), writer.appendSegment(writer.ledger, segment))
-		}
+		appendError := writer.appendWithRetry(segment)
 		// A newly loaded ledger has not helped. A conflict shows that the repository accepts segments.
 		if appendError != nil && !writer.hasAppended && !errors.Is(appendError, repository.ErrConflict) {
 			writer.fallbackExpirer.removeFilesWithoutAppend(writer.Service, writer.target)
@@ -127,6 +128,32 @@ func (writer *ledgerWriter) runRound() error {
 	}
 	writer.finishedSyncCount = writer.target.RequestedSyncCount
 	return cmp.Or(err, writer.bases.updatePlan(len(segment.Bases)+len(segment.Expiries) > 0 || segment.Settings != nil))
+}
+
+func hasOnlySummary(segment *backuppb.Segment) bool {
+	return segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT()
+}
+
+// appendWithRetry repeats a failed append if probes succeed soon afterwards. Loading the ledger first would delay the evidence for a handover.
+func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
+	sequence, attempts := writer.ledger.State.Sequence, &writer.writeMonitor.attempts[ledgerWrite]
+	tryAppend := func() error {
+		// A directory that was unmounted or replaced would accept the segment.
+		if _, err := writer.openRepository(writer.getURL(), writer.target.RepositoryId); err != nil {
+			return err
+		}
+		return addURL(writer.getURL(), writer.appendSegment(writer.ledger, segment))
+	}
+	err := tryAppend()
+	endTime := writer.Loop.GetMonotonicTime() + 2*writer.Tuning.LedgerInterval
+	for err != nil && attempts.err != nil && writer.hasAppended && writer.ledger.State.Sequence == sequence &&
+		writer.Directory.IsLeader() && writer.attachment.GetId() == writer.target.Id && writer.Loop.GetMonotonicTime() < endTime {
+		if attempts.needsRetry() {
+			return tryAppend()
+		}
+		writer.sleep(writer.getPollInterval())
+	}
+	return err
 }
 
 // publishStatus copies the ledger's state and the round's error to the attachment, unless that is newer. The next round repeats a failure.

@@ -27,9 +27,8 @@ type writeAttempts struct {
 	// startTime is that of the first attempt. failedStartTime, endTime and err are those of the last one that failed.
 	startTime, failedStartTime, endTime time.Duration
 	err                                 error
-	// While hasProbed is set, each of the node's probes since probeTime has succeeded.
-	hasProbed bool
-	probeTime time.Duration
+	// Each of the node's probes since probeTime has succeeded, and a peer's in each check since peerProbeTime. Both are zero otherwise.
+	probeTime, peerProbeTime time.Duration
 	// failure says that the attempts fail although the probes succeed. Without a leadership the node makes no attempt that could
 	// disprove it, so it ends at failureExpiryTime.
 	failure           error
@@ -40,7 +39,7 @@ type writeAttempts struct {
 func (service *Service) trackWrite(kind writeKind) (finish func(error)) {
 	attempts, startTime := &service.writeMonitor.attempts[kind], service.Loop.GetMonotonicTime()
 	if !service.isPending(attempts) {
-		attempts.startTime, attempts.err, attempts.hasProbed = startTime, nil, false
+		attempts.startTime, attempts.err, attempts.probeTime, attempts.peerProbeTime = startTime, nil, 0, 0
 	}
 	attempts.runningCount++
 	return func(err error) {
@@ -64,11 +63,36 @@ func (service *Service) isOverdue(attempts *writeAttempts) bool {
 	return service.isPending(attempts) && service.Loop.GetMonotonicTime()-attempts.startTime >= service.Tuning.LedgerInterval*3/2
 }
 
-// isStalled reports whether attempts are overdue and have failed, or have been pending for a whole round of change files.
-// No time remains then to wait for a slow probe.
+// isSuspect reports whether attempts are overdue or have failed, which starts the probes.
+func (service *Service) isSuspect(attempts writeAttempts) bool {
+	return service.isOverdue(&attempts) || attempts.err != nil && service.isPending(&attempts)
+}
+
+// isStalled reports whether attempts are overdue, and have failed since the peers began to succeed or have been pending for a whole
+// round of change files. No time remains then to wait for a slow probe.
 func (service *Service) isStalled(attempts writeAttempts) bool {
-	return service.isOverdue(&attempts) &&
-		(attempts.err != nil || service.Loop.GetMonotonicTime()-attempts.startTime >= changeIntervalCount*service.Tuning.LedgerInterval)
+	startTime := attempts.startTime
+	if attempts.err != nil { // Earlier attempts may have failed in an outage that has ended.
+		startTime = attempts.peerProbeTime
+	}
+	return service.isOverdue(&attempts) && startTime != 0 && (attempts.err != nil && attempts.failedStartTime >= startTime ||
+		service.Loop.GetMonotonicTime()-startTime >= changeIntervalCount*service.Tuning.LedgerInterval)
+}
+
+// needsRetry reports whether the last attempt has failed before the probes began to succeed, so that only another one can show a fault.
+func (attempts *writeAttempts) needsRetry() bool {
+	return attempts.err != nil && attempts.runningCount == 0 && attempts.failedStartTime < max(attempts.probeTime, attempts.peerProbeTime)
+}
+
+// recordPeerProbe updates peerProbeTime.
+func (service *Service) recordPeerProbe(canPeerWrite bool) {
+	for kind := range writeKindCount {
+		if attempts := &service.writeMonitor.attempts[kind]; canPeerWrite && service.isSuspect(*attempts) {
+			attempts.peerProbeTime = cmp.Or(attempts.peerProbeTime, service.Loop.GetMonotonicTime())
+		} else {
+			attempts.peerProbeTime = 0
+		}
+	}
 }
 
 // compareWithProbe sets the failure of the attempts that have failed again, or had time for that, since the node's probes began to succeed.
@@ -77,11 +101,11 @@ func (service *Service) compareWithProbe(probeError error) {
 	now, interval := service.Loop.GetMonotonicTime(), service.Tuning.LedgerInterval
 	for kind := range writeKindCount {
 		switch attempts := &service.writeMonitor.attempts[kind]; {
-		case probeError != nil || !service.isOverdue(attempts):
-			attempts.hasProbed = false
-		case !attempts.hasProbed:
-			attempts.hasProbed, attempts.probeTime = true, now
-		case attempts.failedStartTime >= attempts.probeTime || now-attempts.probeTime >= retryIntervalCount*interval:
+		case probeError != nil || !service.isSuspect(*attempts):
+			attempts.probeTime = 0
+		case attempts.probeTime == 0:
+			attempts.probeTime = now
+		case service.isOverdue(attempts) && (attempts.failedStartTime >= attempts.probeTime || now-attempts.probeTime >= retryIntervalCount*interval):
 			unfinished := fmt.Errorf("a write has not finished within %s", retryIntervalCount*interval)
 			attempts.failure = addURL(service.attachment.GetStatus().GetRepository().GetUrl(), cmp.Or(attempts.err, unfinished))
 			attempts.failureExpiryTime = now + uploadIntervalCount*interval

@@ -16,7 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 )
 
-// Only leaders write the ledger and the change files. A node whose writes have stopped while a peer's succeed therefore hands over
+// Leaders write the ledger and the change files. A node whose writes have stopped while a peer's succeed therefore hands over
 // its leaderships. In an outage of the whole repository no peer succeeds, and nothing moves.
 
 const (
@@ -36,20 +36,22 @@ type writeMonitor struct {
 	// progressTime is the last monotonic time at which the node wrote a file, and idleTime that at which it had none to write.
 	progressTime, idleTime time.Duration
 	attempts               [writeKindCount]writeAttempts
+	// outageTime is the last monotonic time at which no peer could write.
+	outageTime time.Duration
 	// probe is the node's last probe, or nil.
 	probe *writeProbe
 	// peerOffset is the index of the first peer to ask.
 	peerOffset int
-	// failures has the last report of each node that cannot write. They are sent to the directory's leader.
+	// failures has the last report of each node that cannot write. They are sent to the directory's leader, which sends its own to all.
 	failures map[identity.NodeID]nodeFailure
 }
 
 type writeProbe struct {
 	attachmentID uint64
-	// startTime is monotonic.
-	startTime  time.Duration
-	isFinished bool
-	err        error
+	// The probe began at startTime, and its current call of the store at callStartTime. Both are monotonic.
+	startTime, callStartTime time.Duration
+	isFinished               bool
+	err                      error
 }
 
 type nodeFailure struct {
@@ -78,14 +80,18 @@ func (task *task) monitorWrites() {
 		if isPaused {
 			task.recordWrite()
 		}
-		if isPaused || !isRestricted && !task.needsProbe() {
+		if isPaused || !isRestricted && !task.needsProbe() && !slices.ContainsFunc(monitor.attempts[:], task.isSuspect) {
 			probeFailure, stallFailure = nil, nil
 		} else {
 			canPeerWrite := task.canPeerWrite() // The peers come first, so that the end of an outage restricts no node.
+			task.recordPeerProbe(canPeerWrite)
 			err := task.probeWrite(0)
 			task.compareWithProbe(err)
 			// A slow probe alone is no evidence, since some peer is always faster. The overdue write may also have finished meanwhile.
-			if probeFailure != nil || task.isProbeConclusive() && task.needsProbe() {
+			// Nor is a failure or a delay that the peers have shared.
+			if !canPeerWrite && !isRestricted {
+				probeFailure, monitor.outageTime = nil, task.Loop.GetMonotonicTime()
+			} else if probeFailure != nil || task.isProbeConclusive() && task.needsProbe() {
 				probeFailure = err
 			}
 			if !slices.ContainsFunc(monitor.attempts[:], task.isStalled) {
@@ -109,8 +115,10 @@ func (task *task) monitorWrites() {
 			for _, leader := range task.listLedShards() {
 				leader.RequestTransfer()
 			}
-		}
-		if leader := identity.NodeID(task.SystemRoutes.Find(nil).GetLeaderNodeId()); isRestricted && leader != 0 {
+			for _, node := range task.listActiveNodes() { // Its heartbeats do not show the fault.
+				writeFailureMethod.Notify(task.Endpoint, node, &backuppb.WorkResponse{Error: convertError(failure)})
+			}
+		} else if leader := identity.NodeID(task.SystemRoutes.Find(nil).GetLeaderNodeId()); isRestricted && leader != 0 {
 			writeFailureMethod.Notify(task.Endpoint, leader, &backuppb.WorkResponse{Error: convertError(failure)})
 		}
 	}
@@ -128,17 +136,29 @@ func (service *Service) needsProbe() bool {
 		}
 	}
 	overdueTime := service.Loop.GetMonotonicTime() - overdueIntervalCount*service.Tuning.LedgerInterval
-	isRestricted := func(node identity.NodeID) bool {
-		return service.Liveness.IsLive(node) && service.Liveness.GetRestrictions(node)&liveness.RestrictionNoRepository != 0
-	}
-	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), isRestricted))
+	return monitor.progressTime <= overdueTime && (monitor.idleTime <= overdueTime || slices.ContainsFunc(service.listActiveNodes(), service.isRestricted))
 }
 
-// isProbeConclusive reports whether the last probe has failed, or has outlasted an S3 store's first repetition of a request.
+func (service *Service) isRestricted(node identity.NodeID) bool {
+	return service.Liveness.IsLive(node) && service.Liveness.GetRestrictions(node)&liveness.RestrictionNoRepository != 0
+}
+
+// hasWriteFault reports whether node has found that it cannot write, while a peer can.
+func (service *Service) hasWriteFault(node identity.NodeID) bool {
+	failure, isReported := service.writeMonitor.failures[node]
+	return isReported && !service.isExpired(failure) || service.isRestricted(node)
+}
+
+func (service *Service) isExpired(failure nodeFailure) bool {
+	return service.Loop.GetMonotonicTime()-failure.receiveTime > overdueIntervalCount*service.Tuning.LedgerInterval
+}
+
+// isProbeConclusive reports whether the last probe has failed, or its current call has outlasted an S3 store's first repetition of a request.
 func (service *Service) isProbeConclusive() bool {
 	probe := service.writeMonitor.probe
 	return probe != nil &&
-		(probe.err != nil || !probe.isFinished && service.Loop.GetMonotonicTime()-probe.startTime >= service.Tuning.LedgerInterval*5/2)
+		(probe.err != nil || !probe.isFinished &&
+			service.Loop.GetMonotonicTime()-max(probe.callStartTime, service.writeMonitor.outageTime) >= service.Tuning.LedgerInterval*5/2)
 }
 
 // probeWrite returns the result of a write to the attached repository that began at most maxAge before the call.
@@ -152,7 +172,7 @@ func (task *task) probeWrite(maxAge time.Duration) error {
 	for now := startTime; now-startTime < task.Tuning.LedgerInterval; now = task.Loop.GetMonotonicTime() {
 		switch probe := task.writeMonitor.probe; {
 		case probe == nil || probe.isFinished && (probe.attachmentID != target.Id || probe.startTime < startTime-maxAge):
-			task.writeMonitor.probe = &writeProbe{attachmentID: target.Id, startTime: now}
+			task.writeMonitor.probe = &writeProbe{attachmentID: target.Id, startTime: now, callStartTime: now}
 			task.startProbe(task.writeMonitor.probe, url, target.RepositoryId)
 		case probe.isFinished:
 			return probe.err
@@ -167,6 +187,7 @@ func (service *Service) startProbe(probe *writeProbe, url string, repositoryID u
 	service.startTask(func(task *task) {
 		opened, err := task.openRepository(url, repositoryID)
 		if err == nil {
+			probe.callStartTime = task.Loop.GetMonotonicTime()
 			err = addURL(url, task.runBlocking(func() error { return opened.ProbeWrite(nodeID) }))
 		}
 		if err == nil {
@@ -223,10 +244,8 @@ func (service *Service) handleWriteFailure(node identity.NodeID, report *backupp
 
 // getNodeFailure names the nodes that have recently reported that they cannot write, with the error of the first. It is nil without any.
 func (service *Service) getNodeFailure() error {
-	failures, now := service.writeMonitor.failures, service.Loop.GetMonotonicTime()
-	maps.DeleteFunc(failures, func(_ identity.NodeID, failure nodeFailure) bool {
-		return now-failure.receiveTime > overdueIntervalCount*service.Tuning.LedgerInterval
-	})
+	failures := service.writeMonitor.failures
+	maps.DeleteFunc(failures, func(_ identity.NodeID, failure nodeFailure) bool { return service.isExpired(failure) })
 	nodes := slices.Sorted(maps.Keys(failures))
 	switch len(nodes) {
 	case 0:

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +12,8 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // measureLagOfSharedFault refuses the change files, but not the probes, of the first affectedNodeCount nodes that lead firstShard.
@@ -48,6 +50,38 @@ func TestUploadFaultOfOneNodeThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
 }
 
 func TestUploadFaultOfThreeNodesThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
-	highestLag := measureLagOfSharedFault(t, 3)
-	assert.Less(knownbug.ExpectFailure(t, "shared-upload-fault-exceeds-loss-bound"), highestLag, maxBackupLag)
+	assert.Less(t, measureLagOfSharedFault(t, 3), maxBackupLag)
+}
+
+func TestUploadFaultOfFourNodesThatTheProbeMissesKeepsTheLossBound(t *testing.T) {
+	assert.Less(t, measureLagOfSharedFault(t, 4), maxBackupLag)
+}
+
+// Slow calls make each affected leader need over a round to notice its fault. The first one also leads the directory, and keeps that.
+func TestFollowerCoversAShardWhileItsLeadersFailInTurn(t *testing.T) {
+	t.Parallel()
+	for offset := 1; offset < founderCount; offset++ {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			source := startScheduledSource(t, time.Minute, 0, 0)
+			stores := source.restartWithSeparateStores()
+			first := source.findLeadingMachine(identity.DirectoryShardID)
+			source.transferLeader(firstShard, first)
+			working := source.machines[(slices.Index(source.machines, first)+offset)%founderCount]
+			for _, running := range source.machines {
+				running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Max: time.Millisecond})
+			}
+			source.runFor(time.Second)
+			for _, running := range source.machines {
+				stores[running].refusesWrite = func(name string) bool { return running != working && strings.Contains(name, "-changes/") }
+				if running != working && running != first {
+					running.process.SetTaskLatency(env.TaskBackup, simenv.Latency{Min: 60 * time.Millisecond, Max: 60 * time.Millisecond})
+				}
+			}
+			for index := range 20 {
+				source.putKeys(index % source.keyCount)
+				source.requireCoverageFor(200*time.Millisecond, keyspan.Span{})
+			}
+			source.requireRestorableRows()
+		})
+	}
 }

@@ -1,19 +1,20 @@
-# Three nodes with an upload fault that the probe misses delay the backup by over 30 s
+# Three nodes with an upload fault that the probe misses delayed the backup by over 30 s
 
-State: open
+State: fixed
 
-**Found by:** a model developer's calculation for [probe-hides-failed-uploads](probe-hides-failed-uploads.md). It is shown in the simulation, and was not run on real processes.
+**Found by:** a model developer's calculation for [probe-hides-failed-uploads](probe-hides-failed-uploads.md). It was shown in the simulation, and not on real processes.
 
-**How it showed:** The repository refused the change files of the first nodes that led a shard, and accepted their probes. All other calls took under 1 ms of simulated time.
-The table has the shard's highest lag in eight runs each, multiplied by 20, by which the simulation divides the intervals. A loss of the cluster at that moment loses those writes.
+**How it showed:** The repository refused the change files of the first nodes that led a shard, and accepted their probes. With one to four such nodes of five, the shard's lag reached 17, 25, 34 and 49 s.
+Those are simulated times multiplied by 20, by which the simulation divides the intervals. A loss of the cluster at that moment loses those writes.
 
-| Affected nodes of five | 1 | 2 | 3 | 4 |
-|---|---|---|---|---|
-| Lag | 17 s | 25 s | 34 s | 49 s |
+**Cause:** A node learns of such a fault only from its own change files, which it wrote only while it led. So the leadership could pass through each affected node, and each took a round to notice.
 
-**Cause:** A node learns of such a fault only from its own change files, which it writes only while it leads. So the leadership can pass through each affected node, and each takes a round to notice.
-The fix of [handover-chain-exceeds-loss-bound](handover-chain-exceeds-loss-bound.md) finds the affected nodes together only if their probes fail.
+**Fix:** While the node of one of a shard's replicas cannot write, each verified follower writes the spans that have missed two rounds, unless they need a catch-up. One working replica then keeps the bound,
+whoever leads, and the affected followers notice their faults together. A directory's leader that keeps that role has no restriction in its heartbeats, so it sends its report to all nodes.
+A failed file is also [repeated sooner](late-retry-exceeds-loss-bound.md). That alone sufficed for four nodes that answer at once, but not for slow ones.
 
-**Fix:** None has been tried. While a peer is restricted, a node could probe with the name pattern and size of the file that the peer failed to write.
+A probe with the name pattern and size of the failed file was not built: it would miss the next property on which a fault depends.
 
-**Test:** `TestUploadFaultOfThreeNodesThatTheProbeMissesKeepsTheLossBound` in `internal/simulation`, which is expected to fail. Its control has one affected node.
+**Test:** `TestUploadFaultOfThreeNodesThatTheProbeMissesKeepsTheLossBound`, its variant with four nodes, and `TestFollowerCoversAShardWhileItsLeadersFailInTurn` in `internal/simulation`.
+
+**Cost:** While such a fault lasts, each follower may write the same changes of a late span. Nothing changes without a fault, or in an outage of the whole repository.
