@@ -140,9 +140,11 @@ type Segment struct {
 	Bases    []*Run          `protobuf:"bytes,9,rep,name=bases,proto3" json:"bases,omitempty"`
 	Expiries []*StreamExpiry `protobuf:"bytes,10,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// A take-over replaces the catalog, because readers no longer look for new files of the previous writer.
-	Catalog       *Catalog `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Catalog *Catalog `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// The change streams in which the writer has found files that no earlier segment or checkpoint counts. From cluster version 6.
+	CountedStreams []*ChangeStream `protobuf:"bytes,12,rep,name=counted_streams,json=countedStreams,proto3" json:"counted_streams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -248,6 +250,13 @@ func (x *Segment) GetExpiries() []*StreamExpiry {
 func (x *Segment) GetCatalog() *Catalog {
 	if x != nil {
 		return x.Catalog
+	}
+	return nil
+}
+
+func (x *Segment) GetCountedStreams() []*ChangeStream {
+	if x != nil {
+		return x.CountedStreams
 	}
 	return nil
 }
@@ -1201,9 +1210,11 @@ type Run struct {
 	StartTimestamp uint64 `protobuf:"fixed64,5,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	EndTimestamp   uint64 `protobuf:"fixed64,6,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	// Set only in a base.
-	RowCount      uint64 `protobuf:"varint,7,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	RowBytes      uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
-	FileBytes     uint64 `protobuf:"varint,9,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	RowCount  uint64 `protobuf:"varint,7,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowBytes  uint64 `protobuf:"varint,8,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	FileBytes uint64 `protobuf:"varint,9,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// Those of its pieces. In a base: those of its shard that contain end_timestamp.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,10,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1310,13 @@ func (x *Run) GetFileBytes() uint64 {
 		return x.FileBytes
 	}
 	return 0
+}
+
+func (x *Run) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
 }
 
 // StreamExpiry removes the files of a stream up to sequence. None of their pieces ends above end_timestamp.
@@ -1415,9 +1433,11 @@ type Piece struct {
 	StartTimestamp uint64                 `protobuf:"fixed64,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	EndTimestamp   uint64                 `protobuf:"fixed64,3,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
 	// Its blocks, within the file's payload.
-	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset    uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Checksum  uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// In a piece of changes: the bounds of its shard's gaps that overlap its time.
+	LogGaps       []*shardpb.LogGap `protobuf:"bytes,7,rep,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1514,13 @@ func (x *Piece) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *Piece) GetLogGaps() []*shardpb.LogGap {
+	if x != nil {
+		return x.LogGaps
+	}
+	return nil
+}
+
 var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
@@ -1503,7 +1530,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\rrepository_id\x18\x01 \x01(\x06R\frepositoryId\x125\n" +
 	"\x17first_writer_cluster_id\x18\x02 \x01(\x06R\x14firstWriterClusterId\"\"\n" +
 	"\x04Head\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\x9b\x05\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xe6\x05\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.tidemark.backup.v1.SummaryR\asummary\x12=\n" +
 	"\breceipts\x18\x02 \x03(\v2!.tidemark.backup.v1.LedgerReceiptR\breceipts\x12B\n" +
@@ -1517,7 +1544,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05bases\x18\t \x03(\v2\x17.tidemark.backup.v1.RunR\x05bases\x12<\n" +
 	"\bexpiries\x18\n" +
 	" \x03(\v2 .tidemark.backup.v1.StreamExpiryR\bexpiries\x125\n" +
-	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\"\x9b\x03\n" +
+	"\acatalog\x18\v \x01(\v2\x1b.tidemark.backup.v1.CatalogR\acatalog\x12I\n" +
+	"\x0fcounted_streams\x18\f \x03(\v2 .tidemark.backup.v1.ChangeStreamR\x0ecountedStreams\"\x9b\x03\n" +
 	"\aSummary\x12*\n" +
 	"\x11writer_cluster_id\x18\x01 \x01(\x06R\x0fwriterClusterId\x12)\n" +
 	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x127\n" +
@@ -1588,7 +1616,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\fChangeStream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
-	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"\xb7\x02\n" +
+	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"\xed\x02\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -1599,13 +1627,15 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\trow_count\x18\a \x01(\x04R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\b \x01(\x04R\browBytes\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\t \x01(\x04R\tfileBytes\"g\n" +
+	"file_bytes\x18\t \x01(\x04R\tfileBytes\x124\n" +
+	"\blog_gaps\x18\n" +
+	" \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGaps\"g\n" +
 	"\fStreamExpiry\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
 	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\">\n" +
 	"\tFileIndex\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06pieces\"\xcf\x01\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06pieces\"\x85\x02\n" +
 	"\x05Piece\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12#\n" +
@@ -1613,7 +1643,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\x06R\bchecksumB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
+	"\blog_gaps\x18\a \x03(\v2\x19.tidemark.shard.v1.LogGapR\alogGapsB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_backup_backuppb_backup_proto_rawDescOnce sync.Once
@@ -1659,6 +1690,7 @@ var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*tidemarkpb.Row)(nil),             // 27: tidemark.v1.Row
 	(*tidemarkpb.StaleSpan)(nil),       // 28: tidemark.v1.StaleSpan
 	(*tidemarkpb.Span)(nil),            // 29: tidemark.v1.Span
+	(*shardpb.LogGap)(nil),             // 30: tidemark.shard.v1.LogGap
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tidemark.backup.v1.Segment.summary:type_name -> tidemark.backup.v1.Summary
@@ -1671,38 +1703,41 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	17, // 7: tidemark.backup.v1.Segment.bases:type_name -> tidemark.backup.v1.Run
 	18, // 8: tidemark.backup.v1.Segment.expiries:type_name -> tidemark.backup.v1.StreamExpiry
 	12, // 9: tidemark.backup.v1.Segment.catalog:type_name -> tidemark.backup.v1.Catalog
-	21, // 10: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
-	22, // 11: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
-	23, // 12: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
-	24, // 13: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
-	25, // 14: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
-	26, // 15: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
-	27, // 16: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
-	8,  // 17: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	5,  // 18: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	3,  // 19: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
-	9,  // 20: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
-	5,  // 21: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
-	4,  // 22: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
-	7,  // 23: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
-	6,  // 24: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
-	12, // 25: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
-	17, // 26: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
-	16, // 27: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
-	13, // 28: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
-	15, // 29: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
-	14, // 30: tidemark.backup.v1.TakeOver.recovered:type_name -> tidemark.backup.v1.RecoveredState
-	28, // 31: tidemark.backup.v1.RecoveredState.common_spans:type_name -> tidemark.v1.StaleSpan
-	28, // 32: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
-	26, // 33: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
-	29, // 34: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
-	20, // 35: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
-	29, // 36: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 10: tidemark.backup.v1.Segment.counted_streams:type_name -> tidemark.backup.v1.ChangeStream
+	21, // 11: tidemark.backup.v1.Summary.schedule:type_name -> tidemark.v1.BackupSchedule
+	22, // 12: tidemark.backup.v1.SpanRules.seals:type_name -> tidemark.v1.NamedSeal
+	23, // 13: tidemark.backup.v1.SpanRules.policies:type_name -> tidemark.v1.RetentionPolicy
+	24, // 14: tidemark.backup.v1.LedgerReceipt.receipt:type_name -> tidemark.shard.v1.Receipt
+	25, // 15: tidemark.backup.v1.PurgeMark.state:type_name -> tidemark.v1.PurgeState
+	26, // 16: tidemark.backup.v1.ClusterSettings.legal_holds:type_name -> tidemark.v1.Hold
+	27, // 17: tidemark.backup.v1.ClusterSettings.values:type_name -> tidemark.v1.Row
+	8,  // 18: tidemark.backup.v1.ClusterSettings.lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	5,  // 19: tidemark.backup.v1.ReceiptList.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	3,  // 20: tidemark.backup.v1.Checkpoint.summary:type_name -> tidemark.backup.v1.Summary
+	9,  // 21: tidemark.backup.v1.Checkpoint.receipt_files:type_name -> tidemark.backup.v1.ReceiptFile
+	5,  // 22: tidemark.backup.v1.Checkpoint.receipts:type_name -> tidemark.backup.v1.LedgerReceipt
+	4,  // 23: tidemark.backup.v1.Checkpoint.rules:type_name -> tidemark.backup.v1.SpanRules
+	7,  // 24: tidemark.backup.v1.Checkpoint.settings:type_name -> tidemark.backup.v1.ClusterSettings
+	6,  // 25: tidemark.backup.v1.Checkpoint.marks:type_name -> tidemark.backup.v1.PurgeMark
+	12, // 26: tidemark.backup.v1.Checkpoint.catalog:type_name -> tidemark.backup.v1.Catalog
+	17, // 27: tidemark.backup.v1.Catalog.runs:type_name -> tidemark.backup.v1.Run
+	16, // 28: tidemark.backup.v1.Catalog.change_streams:type_name -> tidemark.backup.v1.ChangeStream
+	13, // 29: tidemark.backup.v1.Catalog.take_overs:type_name -> tidemark.backup.v1.TakeOver
+	15, // 30: tidemark.backup.v1.TakeOver.restored:type_name -> tidemark.backup.v1.RestoredState
+	14, // 31: tidemark.backup.v1.TakeOver.recovered:type_name -> tidemark.backup.v1.RecoveredState
+	28, // 32: tidemark.backup.v1.RecoveredState.common_spans:type_name -> tidemark.v1.StaleSpan
+	28, // 33: tidemark.backup.v1.RestoredState.stale_spans:type_name -> tidemark.v1.StaleSpan
+	26, // 34: tidemark.backup.v1.RestoredState.shortened_holds:type_name -> tidemark.v1.Hold
+	29, // 35: tidemark.backup.v1.Run.span:type_name -> tidemark.v1.Span
+	30, // 36: tidemark.backup.v1.Run.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	20, // 37: tidemark.backup.v1.FileIndex.pieces:type_name -> tidemark.backup.v1.Piece
+	29, // 38: tidemark.backup.v1.Piece.span:type_name -> tidemark.v1.Span
+	30, // 39: tidemark.backup.v1.Piece.log_gaps:type_name -> tidemark.shard.v1.LogGap
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
