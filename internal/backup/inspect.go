@@ -81,7 +81,7 @@ func (task *task) verifyPage(url, position, verificationID string, mustLoad bool
 				response.RemainingFileCount, response.NextPageToken = response.RemainingFileCount+fileCount, lastToken+tokenSeparator+verificationID
 			}
 		}
-		return addURL(url, source.damage)
+		return addURL(url, cmp.Or(source.damage, source.CheckCountedStreams()))
 	})
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // idleRoundCount is the number of ledger intervals after which a segment is written only to advance ledger_timestamp.
@@ -111,6 +112,9 @@ func (writer *ledgerWriter) runRound() error {
 		if err := writer.reserveAppend(segment.Summary); err != nil {
 			writer.hasFailed = true
 			return err
+		}
+		if version.CountedStreams.IsEnabled(writer.Directory.GetClusterVersion()) {
+			segment.CountedStreams = writer.ledger.ListUncountedStreams()
 		}
 		appendError := writer.appendWithRetry(segment)
 		// A newly loaded ledger has not helped. A conflict shows that the repository accepts segments.

@@ -10,7 +10,7 @@ State: fixed
 and the change writer skipped them. Before, the threshold had resumed where it had stopped, for the step delay.
 
 **Fix:** A data shard's threshold follows the measured outage only up to the timestamp through which its leader knows change files of all its keys. Without a schedule, nothing limits it.
-The threshold's other rules are unchanged, so after the step delay the erasure deadline still takes precedence over a repository that fails.
+After the step delay and a [short wait for the change files](quorum-loss-leaves-backup-gap.md), the erasure deadline takes precedence over a repository that fails.
 
 **Test:** `TestChangeFilesContinueAfterAStopThatOutlastsTheHistory` in `internal/simulation`. Without the fix, its case with a late repository fails; in the other, the change writer wins the race.
 On three processes, the restore had the rows from before and after the stop.

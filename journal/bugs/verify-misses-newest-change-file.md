@@ -1,17 +1,20 @@
-# A repository without its newest change file passes `backup verify`
+# A repository without its newest change file passed `backup verify`
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the backups, as a lead.
 
 **How it showed:** The verification succeeded, and the restore chose an earlier time.
 
-**Cause:** Only the last segment's `change_sequence_sum` shows that the end of a stream is missing. A segment with expiries had zero there, and a repository that is older than `--keep` gets one every few seconds.
-The files that other streams have got since that segment also offset missing ones. A file that no segment has counted yet leaves no trace at all.
+**Cause:** Only the last segment's `change_sequence_sum` showed that the end of a stream is missing. A segment with expiries had zero there, and a repository that is older than `--keep` gets one every few seconds.
+The files that other streams had got since that segment also offset missing ones.
 
-**Fix:** Such a segment has the sum of the streams that it leaves. The offsetting is open: it needs each stream's last sequence in the summary, which was not attempted.
-The third cause has no fix, because the repository is then the valid one of a moment earlier. The verification fails in any case once a span ends 30 s before the others.
+**Fix:** A segment with expiries has the sum of the streams that it leaves. From cluster version 6, each segment also has the last sequence of every stream that has grown, and the verification names the missing file.
 
-**Test:** `TestLedgerCountsTheChangeFilesWhileOthersExpire`, and the expected failure `TestVerificationFailsWithoutTheCountedFilesAtTheEndOfAStream`, in `internal/simulation`.
+**What no fix can show:** Let the missing files be ones that no segment has counted, which the ledger's writer does within about 20 s. The remaining files are then exactly those of a run in which
+these uploads have not finished yet. The verification reads only the repository, and must pass in that run. Recording each file elsewhere would only move this to the newest record.
+It fails in any case once a span ends 30 s before the others.
 
-**Cost:** None.
+**Test:** `TestLedgerCountsTheChangeFilesWhileOthersExpire` and `TestVerificationFailsWithoutTheCountedFilesAtTheEndOfAStream` in `internal/simulation`.
+
+**Cost:** A segment grows by about 65 bytes for each node that has written a change file since the last count. The field is behind the gate `CountedStreams`.

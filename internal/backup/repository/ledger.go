@@ -39,6 +39,8 @@ type Ledger struct {
 	addedFileCount uint64
 	// expiredStreamTimestamp is the highest timestamp of a stream that is known to have lost a file to the expiry.
 	expiredStreamTimestamp hlc.Timestamp
+	// countedSequences has the last sequence of each change stream in the checkpoint and the later segments.
+	countedSequences map[string]uint64
 }
 
 // LoadLedger returns a ledger that includes every append that succeeded before the call.
@@ -105,6 +107,7 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 			ledger.expiredStreamTimestamp = findExpiredStreamTimestamp(ledger.State.Catalog)
 		}
 	}
+	ledger.resetCountedSequences()
 	return ledger.readSegmentsThrough(minSequence, func(*backuppb.Segment) {})
 }
 
@@ -144,6 +147,7 @@ func (ledger *Ledger) applySegment(segment *backuppb.Segment) {
 		}
 	}
 	state.Catalog.Runs = append(state.Catalog.Runs, segment.Bases...)
+	ledger.applyCountedStreams(segment)
 	ledger.applyExpiries(segment.Expiries)
 }
 
@@ -162,7 +166,8 @@ func (ledger *Ledger) GetMarkedState(purgeID string) pb.PurgeState {
 }
 
 // AppendSegment makes segment the next one, unless another writer has appended since the ledger was loaded. nonce is random.
-// After at most checkpointInterval segments it writes a checkpoint. After an error the outcome is unknown; load the ledger again.
+// After at most checkpointInterval segments it writes a checkpoint. After an error the outcome is unknown; load the ledger again,
+// or repeat the call if State.Sequence is unchanged.
 func (ledger *Ledger) AppendSegment(segment *backuppb.Segment, nonce, checkpointInterval uint64) error {
 	store, sequence := ledger.store, ledger.State.Sequence+1
 	if sequence == 1 { // A ledger that has segments but no head is damaged.
@@ -210,6 +215,7 @@ func (ledger *Ledger) writeCheckpoint() error {
 	state.Rules = ledger.ListRules(keyspan.Span{})
 	err := ledger.writeMessage(path.Join(checkpointDirectory, formatSequence(state.Sequence)), state, ledger.store.ReplaceFile)
 	state.Rules, ledger.checkpointSequence, ledger.addedFileCount = nil, state.Sequence, 0
+	ledger.resetCountedSequences()
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // The ledger has counted the files that one stream loses. Another stream has as many that it has yet to count.
@@ -32,5 +30,5 @@ func TestVerificationFailsWithoutTheCountedFilesAtTheEndOfAStream(t *testing.T) 
 	stream := path.Dir(newFiles[0])
 	maps.DeleteFunc(files, func(name string, _ []byte) bool { return path.Dir(name) == stream && name >= newFiles[0] })
 	_, refusal := startBackupCluster(t, 2, files, source.world.GetWallTime()).tryVerify(0)
-	assert.NotNil(knownbug.ExpectFailure(t, "verify-misses-newest-change-file"), refusal)
+	assert.NotNil(t, refusal)
 }
