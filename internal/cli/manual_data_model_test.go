@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -49,6 +50,7 @@ func packHex(text string) string {
 // formatPost returns the commands that store the message's rows.
 func (message message) formatPost(t *testing.T) string {
 	key, index, author := message.readTuples(t, "Message")[0], message.readTuples(t, "Index entry")[0], message.readTuples(t, "Author entry")[0]
+	// The channel entry has the value that the manual of 0.11.0 prescribed.
 	return fmt.Sprintf("\ntidemark put --tuple %s text\ntidemark put --tuple %s ''\ntidemark put --tuple %s '%s %s %s'\ntidemark put --tuple %s %s\n",
 		key, index, author, packHex(key), packHex(index), packHex(author),
 		message.readTuples(t, "Channel entry")[0], strings.TrimSuffix(author, ","+message.sequence))
@@ -57,6 +59,17 @@ func (message message) formatPost(t *testing.T) string {
 // formatOperation returns the command that purges the spans in a row of the table of operations.
 func (message message) formatOperation(t *testing.T, title string) string {
 	return "\ntidemark delete-range --yes --tuple " + strings.Join(message.readTuples(t, title), " --tuple ") + "\n"
+}
+
+// readErasureProcedure returns the script that erases a person. PYTHONPATH has only the client's module tuples, which needs no gRPC.
+func readErasureProcedure(t *testing.T) string {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("the procedure needs python3")
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "tidemark"), os.DirFS("../../clients/python/src/tidemark")))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "tidemark", "__init__.py"), nil, 0o600))
+	return "\nexport PYTHONPATH=" + directory + readProcedure(t, "data-modelling.md", "Erasing one person")[0]
 }
 
 const listKeys = `
@@ -73,7 +86,7 @@ func TestProcedureErasesOnePerson(t *testing.T) {
 		message{"12", "general", "alice", "1", "h1"}.formatPost(t)+message{"13", "general", "bob", "1", "h1"}.formatPost(t)+
 		"list_keys | grep -v "+packHex(purged.readTuples(t, "Channel entry")[0])+" >expected"+
 		message{"12", "general", "bob", "2", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+
-		readProcedure(t, "data-modelling.md", "Erasing one person")[0]+`
+		readErasureProcedure(t)+`
 list_keys | diff expected -
 wc -l <expected # prints 8
 tidemark purge status erase-bob --output json | jq -r .state # prints erased`)
@@ -83,7 +96,7 @@ func TestProcedureErasesAPersonFromAPurgeThatIsUndone(t *testing.T) {
 	t.Parallel()
 	erased := message{"12", "general", "bob", "1", "h1"}
 	script := func(beforeErasure, undo string) string {
-		procedure, _, _ := strings.Cut(readProcedure(t, "data-modelling.md", "Erasing one person")[0], "tidemark purge wait")
+		procedure, _, _ := strings.Cut(readErasureProcedure(t), "tidemark purge wait")
 		return listKeys + message{"12", "general", "alice", "2", "h1"}.formatPost(t) + "list_keys >expected" + erased.formatPost(t) + `
 tidemark export --tuple 12,general backup.jsonl
 tidemark delete-range --tuple 12,general --name mistake --yes
@@ -93,23 +106,25 @@ tidemark delete-range --tuple 12,general --name mistake --yes
 
 	keysPath := filepath.Join(t.TempDir(), "keys")
 	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"},
-		script("tidemark purge wait mistake", "tidemark import backup.jsonl --undo mistake --allow-lost-deletes")+"list_keys >"+keysPath)
+		script("tidemark purge wait mistake", "tidemark import backup.jsonl --undo mistake --allow-lost-deletes")+"list_keys >"+keysPath+
+			strings.ReplaceAll(readErasureProcedure(t), "erase-bob", "erase-bob-again")+"list_keys | diff expected -")
 	keys, err := os.ReadFile(keysPath)
 	require.NoError(t, err)
 	assert.Len(knownbug.ExpectFailure(t, "erased-person-returns-with-undo"), strings.Fields(string(keys)), 4)
 }
 
-// The export of one channel fails, in a shell with its default options.
+// The export fails after its first rows, in a shell with its default options.
 func TestProcedureErasesNoPersonPartly(t *testing.T) {
 	t.Parallel()
 	runProcedure(t, []string{"--history=5s", "--erasure-deadline=12s"}, listKeys+
 		message{"12", "general", "bob", "1", "h1"}.formatPost(t)+message{"12", "random", "bob", "1", "h2"}.formatPost(t)+`
 list_keys >expected
 mkdir failing
-printf '#!/bin/sh\ncase "$*" in *12,random*) exit 3; esac\nexec %s "$@"\n' "$PWD/tidemark" >failing/tidemark
+printf '#!/bin/sh\ncase $1 in export) %s "$@" | head -n 3; exit 3; esac\nexec %s "$@"\n' "$PWD/tidemark" "$PWD/tidemark" >failing/tidemark
 chmod +x failing/tidemark
-cat >procedure <<'END'`+readProcedure(t, "data-modelling.md", "Erasing one person")[0]+`END
-PATH=$PWD/failing:$PATH bash procedure || true
+cat >procedure <<'END'`+readErasureProcedure(t)+`END
+PATH=$PWD/failing:$PATH bash procedure || echo $? >exit-code
+cat exit-code # prints 3
 list_keys | diff expected -
 wc -l <expected # prints 8`)
 }

@@ -13,8 +13,9 @@ run of the script found them.
 
 An undo from an export or a backup, of a purge that had left the history before the erasure, still returns his rows: nothing in the cluster then has their keys.
 Author entries outside the channel would have them, but would keep the hashed terms of every purged message, which is why [they were
-moved](offboarding-leaves-author-entries.md). That was not built.
+moved](offboarding-leaves-author-entries.md). That was not built. The script now [finds rows by their own keys](erasure-misses-expiring-messages.md), so a second run
+removes the returned rows without new channel entries.
 
-**Test:** `TestProcedureErasesAPersonFromAPurgeThatIsUndone` in `internal/cli`. Its case of `import --undo` is expected to fail.
+**Test:** `TestProcedureErasesAPersonFromAPurgeThatIsUndone` in `internal/cli`. Its case of `import --undo` is expected to fail until that second run.
 
-**Cost:** The script runs an export for each channel instead of a scan. With TLS it needs `hold` and `read-held`, as a model tester showed.
+**Cost:** The script runs exports instead of scans. With TLS it needs `hold` and `read-held`, as a model tester showed.
