@@ -237,7 +237,9 @@ type Purge struct {
 	Backups     []*PurgeBackup `protobuf:"bytes,30,rep,name=backups,proto3" json:"backups,omitempty"`
 	LedgerState LedgerState    `protobuf:"varint,31,opt,name=ledger_state,json=ledgerState,proto3,enum=tidemark.v1.LedgerState" json:"ledger_state,omitempty"`
 	// Set if a retention policy has made the purge.
-	PolicyId      string `protobuf:"bytes,40,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
+	PolicyId string `protobuf:"bytes,40,opt,name=policy_id,json=policyId,proto3" json:"policy_id,omitempty"`
+	// Whether keys omits some that the caller may not see. Only GetPurge sets it.
+	HasHiddenKeys bool `protobuf:"varint,41,opt,name=has_hidden_keys,json=hasHiddenKeys,proto3" json:"has_hidden_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *Purge) GetPolicyId() string {
 		return x.PolicyId
 	}
 	return ""
+}
+
+func (x *Purge) GetHasHiddenKeys() bool {
+	if x != nil {
+		return x.HasHiddenKeys
+	}
+	return false
 }
 
 type PurgeBackup struct {
@@ -2011,7 +2020,7 @@ var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb2\x04\n" +
+	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xda\x04\n" +
 	"\x05Purge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -2028,7 +2037,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\x122\n" +
 	"\abackups\x18\x1e \x03(\v2\x18.tidemark.v1.PurgeBackupR\abackups\x12;\n" +
 	"\fledger_state\x18\x1f \x01(\x0e2\x18.tidemark.v1.LedgerStateR\vledgerState\x12\x1b\n" +
-	"\tpolicy_id\x18( \x01(\tR\bpolicyId\"R\n" +
+	"\tpolicy_id\x18( \x01(\tR\bpolicyId\x12&\n" +
+	"\x0fhas_hidden_keys\x18) \x01(\bR\rhasHiddenKeys\"R\n" +
 	"\vPurgeBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x121\n" +
 	"\x14expiration_timestamp\x18\x02 \x01(\x06R\x13expirationTimestamp\"\x99\x01\n" +

@@ -53,7 +53,7 @@ ERASURE_DELAY_REASON_RECOVERY: ErasureDelayReason
 ERASURE_DELAY_REASON_UNFINISHED_RECOVERY: ErasureDelayReason
 
 class Purge(_message.Message):
-    __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids", "backups", "ledger_state", "policy_id")
+    __slots__ = ("id", "name", "principal", "spans", "keys", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids", "backups", "ledger_state", "policy_id", "has_hidden_keys")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -69,6 +69,7 @@ class Purge(_message.Message):
     BACKUPS_FIELD_NUMBER: _ClassVar[int]
     LEDGER_STATE_FIELD_NUMBER: _ClassVar[int]
     POLICY_ID_FIELD_NUMBER: _ClassVar[int]
+    HAS_HIDDEN_KEYS_FIELD_NUMBER: _ClassVar[int]
     id: str
     name: str
     principal: str
@@ -84,7 +85,8 @@ class Purge(_message.Message):
     backups: _containers.RepeatedCompositeFieldContainer[PurgeBackup]
     ledger_state: LedgerState
     policy_id: str
-    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ..., backups: _Optional[_Iterable[_Union[PurgeBackup, _Mapping]]] = ..., ledger_state: _Optional[_Union[LedgerState, str]] = ..., policy_id: _Optional[str] = ...) -> None: ...
+    has_hidden_keys: bool
+    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ..., backups: _Optional[_Iterable[_Union[PurgeBackup, _Mapping]]] = ..., ledger_state: _Optional[_Union[LedgerState, str]] = ..., policy_id: _Optional[str] = ..., has_hidden_keys: bool = ...) -> None: ...
 
 class PurgeBackup(_message.Message):
     __slots__ = ("url", "expiration_timestamp")

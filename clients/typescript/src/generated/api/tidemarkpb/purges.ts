@@ -232,6 +232,7 @@ export interface Purge {
   backups: PurgeBackup[];
   ledgerState: LedgerState;
   policyId: string;
+  hasHiddenKeys: boolean;
 }
 
 export interface PurgeBackup {
@@ -410,6 +411,7 @@ function createBasePurge(): Purge {
     backups: [],
     ledgerState: LedgerState.UNSPECIFIED,
     policyId: "",
+    hasHiddenKeys: false,
   };
 }
 
@@ -478,6 +480,9 @@ export const Purge: MessageFns<Purge> = {
     }
     if (message.policyId !== "") {
       writer.uint32(322).string(message.policyId);
+    }
+    if (message.hasHiddenKeys !== false) {
+      writer.uint32(328).bool(message.hasHiddenKeys);
     }
     return writer;
   },
@@ -625,6 +630,14 @@ export const Purge: MessageFns<Purge> = {
             message.policyId = reader.string();
             continue;
           }
+          case 41: {
+            if (tag !== 328) {
+              break;
+            }
+
+            message.hasHiddenKeys = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -663,6 +676,7 @@ export const Purge: MessageFns<Purge> = {
     message.backups = object.backups?.map((e) => PurgeBackup.fromPartial(e)) || [];
     message.ledgerState = object.ledgerState ?? LedgerState.UNSPECIFIED;
     message.policyId = object.policyId ?? "";
+    message.hasHiddenKeys = object.hasHiddenKeys ?? false;
     return message;
   },
 };
