@@ -347,6 +347,9 @@ func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row,
 			return row, err
 		}
 	}
+	if purge.HasHiddenKeys {
+		return nil, newExitError(exitPermissionDenied, "the purge has further keys, which this user may not read")
+	}
 	return nil, nil
 }
 

@@ -181,7 +181,9 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
+	keyCount := len(found.Keys)
 	service.describeForCaller(ctx, found, progress, request.ReadsLedgerState)
+	found.HasHiddenKeys = len(found.Keys) < keyCount
 	if found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, nil
 	}
