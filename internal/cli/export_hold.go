@@ -27,13 +27,13 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 	if err != nil {
 		return nil, fmt.Errorf("create the export's hold: %w", err)
 	}
-	if export.hasVersions {
-		// If the GC threshold has just passed the read timestamp, the first page reports that.
-		export.header.StartTimestamp = min(hold.request.Timestamp, export.header.ReadTimestamp)
-	}
 	err = export.advanceReadTimestamp(ctx)
 	if err != nil {
 		return nil, errors.Join(err, hold.stopRenewals(false))
+	}
+	if export.hasVersions {
+		// If the GC threshold has just passed the read timestamp, the first page reports that.
+		export.header.StartTimestamp = min(hold.request.Timestamp, export.header.ReadTimestamp)
 	}
 	return hold, nil
 }
