@@ -102,6 +102,7 @@ func (state *State) addSourceState(source *State) {
 	state.FirstRangeDelete = min(state.FirstRangeDelete, source.FirstRangeDelete)
 	state.UndonePurgeIDs = state.UndonePurgeIDs.AddIDs(source.UndonePurgeIDs)
 	state.addNamedRuns(source.NamedRuns)
+	state.addClockOffsets(source.ClockOffsets)
 	if source.Restore.GetId() > state.Restore.GetId() || source.Restore.GetTimestamp() > state.Restore.GetTimestamp() {
 		state.Restore = source.Restore
 	}
@@ -115,6 +116,7 @@ func (state *State) addSourceState(source *State) {
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
 	state.addRemovedBounds(source)
 	state.mergeBoundary(source)
+	state.LogGaps = state.LogGaps.MergeGaps(source.LogGaps)
 	state.Seals = state.Seals.AppendSet(source.Seals)
 	state.Retention = state.Retention.AppendSet(source.Retention, source.Descriptor.Start)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)
