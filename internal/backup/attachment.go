@@ -79,7 +79,7 @@ func (task *task) beginChange(text string) (url string, err error) {
 // CreateBackup requests a base that has every write that was acknowledged before the call.
 func (service *Service) CreateBackup(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
 	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
-		return task.attachRepository(request, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
+		return task.attachRepository(request, task.findHighestTimestamp, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
 			attachment.Status.RequestedTimestamp = max(attachment.Status.RequestedTimestamp, latest)
 			return nil
 		})
@@ -89,7 +89,7 @@ func (service *Service) CreateBackup(request *pb.ChangeBackupsRequest, done func
 // ScheduleBackups starts or changes the schedule.
 func (service *Service) ScheduleBackups(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
 	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
-		return task.attachRepository(request, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
+		return task.attachRepository(request, task.findScheduleStart, func(attachment *backuppb.Attachment, latest uint64) *pb.Error {
 			schedule := attachment.Status.Repository.Schedule
 			isNew := attachment.Status.RequestedTimestamp == 0
 			if schedule.EverySeconds == 0 {
@@ -102,6 +102,23 @@ func (service *Service) ScheduleBackups(request *pb.ChangeBackupsRequest, done f
 			return task.checkShorterKeep(attachment.Status, previousKeep)
 		})
 	})
+}
+
+// findHighestTimestamp returns a timestamp at or above every acknowledged write. It needs every shard.
+func (task *task) findHighestTimestamp() (hlc.Timestamp, error) {
+	return awaitResult(task, func(done func(hlc.Timestamp, *pb.Error)) { task.Coordinator.FindHighestTimestamp(keyspan.Span{}, done) })
+}
+
+// findScheduleStart returns a timestamp at or above every acknowledged write of the shards that answer. The change files have the later writes of any other.
+func (task *task) findScheduleStart() (hlc.Timestamp, error) {
+	var highest hlc.Timestamp
+	for _, surveyed := range task.surveyShards(1) {
+		highest = max(highest, hlc.Timestamp(surveyed.Survey.GetHighestTimestamp()))
+	}
+	if !task.Clock.HasReference() {
+		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node has not compared its clock with those of its peers")
+	}
+	return max(highest, task.Clock.GetPhysicalTime()), nil
 }
 
 func changeSchedule(schedule, change *pb.BackupSchedule) *pb.Error {
@@ -139,9 +156,9 @@ func (service *Service) checkShorterKeep(status *pb.BackupStatus, previousKeepSe
 	return nil
 }
 
-// attachRepository makes the request's repository the cluster's, unless it is already, and applies change.
-// latest is at or above every acknowledged write.
-func (task *task) attachRepository(request *pb.ChangeBackupsRequest, change func(_ *backuppb.Attachment, latest uint64) *pb.Error,
+// attachRepository makes the request's repository the cluster's, unless it is already, and applies change with the result of findLatest.
+func (task *task) attachRepository(request *pb.ChangeBackupsRequest, findLatest func() (hlc.Timestamp, error),
+	change func(_ *backuppb.Attachment, latest uint64) *pb.Error,
 ) (*pb.BackupStatus, error) {
 	url, err := task.beginChange(request.Url)
 	if err != nil {
@@ -149,7 +166,7 @@ func (task *task) attachRepository(request *pb.ChangeBackupsRequest, change func
 	} else if task.IsRestoring() {
 		return nil, pb.NewInvalidError("the cluster takes no backup until its restore is complete")
 	}
-	latest, err := awaitResult(task, func(done func(hlc.Timestamp, *pb.Error)) { task.Coordinator.FindHighestTimestamp(keyspan.Span{}, done) })
+	latest, err := findLatest()
 	var created *backuppb.Attachment
 	if err == nil && task.attachment == nil {
 		created, err = task.initializeRepository(url)

@@ -71,6 +71,8 @@ func (live *liveRestore) validateRequest() (err error) {
 		return err
 	case selected.Span == nil || len(resumeKey) > 0 && !selected.Span.GetKeySpan().ContainsKey(resumeKey):
 		return pb.NewInvalidError("source.span is unset, or does not contain resume_key")
+	case selected.AllowMissing:
+		return pb.NewInvalidError("a live restore does not take allow_missing; choose a span that has a base")
 	case status.GetRepository().GetUrl() != selected.Url || status.IsFenced:
 		return pb.NewInvalidError("only the writer of %s knows the deletions that a live restore must apply", selected.Url)
 	}

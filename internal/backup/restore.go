@@ -46,6 +46,8 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 			return nil, err
 		} else if selected.Span != nil && request.TakeOver {
 			return nil, pb.NewInvalidError("a restore of a span cannot take over the repository")
+		} else if failure := task.checkAllowMissing(selected); failure != nil {
+			return nil, failure
 		}
 		canonical, previous, record := &pb.RestoreClusterRequest{Source: selected, TakeOver: request.TakeOver}, task.restore, task.restore
 		switch {
@@ -55,7 +57,7 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 			err = pb.NewInvalidError("a restore needs a new cluster, but %s has been or is being restored into this one", previous.Restore.Source.Url)
 		}
 		if err != nil || request.IsDryRun {
-			return record.GetRestore(), err
+			return task.describeRestore(record), err
 		}
 		id := max(previous.GetId()+1, uint64(task.Clock.GetPhysicalTime()))
 		err = updateSetting(task, restoreSetting, newFencedChange(request.Fence), func(stored *backuppb.RestoreRecord) *pb.Error {
@@ -74,8 +76,29 @@ func (service *Service) RestoreCluster(request *pb.RestoreClusterRequest, done f
 		if record != previous && (err == nil || isPermanent(err)) && task.restore.GetPlanId() != record.PlanId { // Another call has won.
 			_ = task.removePlan(record)
 		}
-		return task.restore.GetRestore(), err
+		return task.describeRestore(task.restore), err
 	})
+}
+
+func (task *task) checkAllowMissing(selected *pb.RestoreSource) *pb.Error {
+	switch {
+	case !selected.AllowMissing:
+		return nil
+	case !selected.AllowStale:
+		return pb.NewInvalidError("--allow-missing needs --allow-stale")
+	}
+	return task.Directory.CheckGate(version.MissingSpans, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "restores with --allow-missing")
+}
+
+// describeRestore returns the restore of record. If that may leave out spans, the result has its exact stale spans while the plan exists.
+func (task *task) describeRestore(record *backuppb.RestoreRecord) *pb.Restore {
+	described := proto.CloneOf(record.GetRestore())
+	if described.GetSource().GetAllowMissing() {
+		if staleSpans, err := (&restoreStep{task: task, record: record}).readStaleSpans(); err == nil {
+			described.StaleSpans = staleSpans
+		}
+	}
+	return described
 }
 
 // isSameRestore reports whether request may have started record. It may leave the timestamp open.
@@ -113,6 +136,9 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	record.Restore.TakeOver, record.Restore.State, record.LedgerSequence = request.TakeOver, restoreClosing, source.State.Sequence
 	record.Request.Source.Timestamp = record.Restore.Source.Timestamp
 	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
+	if call.IsDryRun && request.Source.AllowMissing {
+		record.Restore.StaleSpans = plan.StaleSpans
+	}
 	err = task.probeNodes(source.url, source.GetID())
 	switch {
 	case err != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,7 @@ func newBackupRestoreCommand(app *app) *cobra.Command {
 	flags.StringArrayVar(&restore.source.UndonePurges, "undo", nil, "restore the rows of this later `purge` or retention policy, and mark it undone")
 	flags.BoolVar(&restore.source.ApplyUndone, "apply-undone", false, "leave out the rows of the later purges that are undone, unless --undo names them")
 	flags.BoolVar(&restore.source.AllowStale, "allow-stale", false, "restore a span that is not covered at that time at its newest earlier one")
+	flags.BoolVar(&restore.source.AllowMissing, "allow-missing", false, "with --allow-stale, leave out the spans that have no base, and print them")
 	flags.BoolVar(&restore.isLive, "live", false, "load the span into the cluster that writes the repository, while it serves")
 	flags.BoolVar(&restore.allowsLostDeletes, "allow-lost-deletes", false, "with --live, accept that point deletes beyond --history are forgotten")
 	flags.BoolVar(&restore.takesOver, "take-over", false, "fence the cluster that writes the repository, and continue its backups")
@@ -101,6 +103,9 @@ func (restore *restoreCommand) printPlan(writer io.Writer, planned *pb.Restore) 
 		printRow(writer, "Undone:", purgeID)
 	}
 	restore.printStaleSpans(writer, planned.StaleSpans)
+	if slices.ContainsFunc(planned.StaleSpans, func(stale *pb.StaleSpan) bool { return stale.Timestamp == 0 }) {
+		printRow(writer, "Left out:", "all rows of each span with no base")
+	}
 	for _, hold := range planned.ShortenedHolds {
 		printRow(writer, "Shortened hold:", fmt.Sprintf("%q starts at %s, because the bases of this time lack its earlier history",
 			hold.Name, formatTimestamp(hold.Timestamp)))
@@ -126,7 +131,7 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 	}
 	if err == nil {
 		request.IsDryRun, request.ObservesWriter = false, false
-		_, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
+		planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
 	}
 	if err != nil {
 		return err
@@ -151,6 +156,7 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
 		return newInputError("the restore has written nothing: %s", result.Error)
 	}
+	status.Restore.StaleSpans = planned.StaleSpans // The status has at most 20.
 	return restore.printResult(status.Restore, func(writer io.Writer) {
 		printRow(writer, "Restored:", fmt.Sprintf("%s (%s)", formatCount(status.Restore.RestoredRowCount, "row"),
 			formatByteCount(status.Restore.RestoredRowBytes)))

@@ -108,7 +108,7 @@ func intersectPeriods(left, right []*pb.RestorablePeriod) (common []*pb.Restorab
 type Plan struct {
 	// WriterID is the cluster to which Timestamp belongs.
 	WriterID, Timestamp uint64
-	// Parts divide the restored span, in key order.
+	// Parts divide the restored span, in key order. They omit the StaleSpans whose timestamp is zero.
 	Parts      []*backuppb.RestorePart
 	StaleSpans []*pb.StaleSpan
 }
@@ -126,12 +126,12 @@ func MakePlan(catalog *backuppb.Catalog, source *pb.RestoreSource) (_ *Plan, fai
 			return nil, failure
 		}
 	}
-	return makePlan(catalog, span, timestamp, nil, source.AllowStale)
+	return makePlan(catalog, span, timestamp, nil, source.AllowStale, source.AllowMissing)
 }
 
 // RepeatPlan returns the plan that had timestamp and staleSpans, even if the catalog has more coverage by now.
 func RepeatPlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, staleSpans []*pb.StaleSpan) (*Plan, *pb.Error) {
-	return makePlan(catalog, span, timestamp, staleSpans, false)
+	return makePlan(catalog, span, timestamp, staleSpans, false, false)
 }
 
 func selectTimestamp(coverage Coverage, allowsStale bool) (uint64, *pb.Error) {
@@ -169,8 +169,9 @@ func (coverage Coverage) findRecentCommonTime() uint64 {
 	return max(lowest, coverage.highestStart)
 }
 
-// makePlan restores staleSpans at their own times. With allowsStale, any key may get an earlier one.
-func makePlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, staleSpans []*pb.StaleSpan, allowsStale bool) (*Plan, *pb.Error) {
+// makePlan restores staleSpans at their own times. With allowsStale, any key may get an earlier one, and with allowsMissing the time zero, which leaves it out.
+func makePlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, staleSpans []*pb.StaleSpan, allowsStale, allowsMissing bool,
+) (*Plan, *pb.Error) {
 	terms := listTerms(catalog)
 	plan := &Plan{WriterID: terms.findWriter(timestamp), Timestamp: timestamp}
 	if plan.WriterID == 0 {
@@ -180,17 +181,27 @@ func makePlan(catalog *backuppb.Catalog, span keyspan.Span, timestamp uint64, st
 		for remaining, isComplete := region.Span, false; !isComplete; {
 			first, requested := findFirstTime(remaining, timestamp, staleSpans)
 			part, failure := region.selectPart(first, terms.listLineage(terms.findWriter(requested)), requested, allowsStale)
-			if failure != nil {
+			switch {
+			case failure != nil:
 				return nil, failure
+			case part != nil:
+				plan.appendPart(part)
+			case requested == 0 || allowsMissing:
+				plan.StaleSpans = appendStaleSpan(plan.StaleSpans, first, 0)
+			default:
+				return nil, pb.NewInvalidError("the span %.200s has no base of cluster %d at or before %s; "+
+					"--allow-stale with --allow-missing restores a cluster without it", first, terms.findWriter(requested), formatTimestamp(requested))
 			}
-			plan.appendPart(part)
 			remaining.Start, isComplete = first.End, bytes.Equal(first.End, remaining.End)
 		}
+	}
+	if len(plan.Parts) == 0 {
+		return nil, pb.NewInvalidError("no key of the span %.200s has a base of cluster %d at or before %s", span, plan.WriterID, formatTimestamp(timestamp))
 	}
 	return plan, nil
 }
 
-// selectPart uses the first writer of lineage that has a period of the region at or before timestamp.
+// selectPart uses the first writer of lineage that has a period of the region at or before timestamp. Without one, both results are nil.
 func (region *Region) selectPart(span keyspan.Span, lineage []uint64, timestamp uint64, allowsStale bool) (*backuppb.RestorePart, *pb.Error) {
 	for _, writerID := range lineage {
 		period, isFound := region.FindPeriod(writerID, timestamp)
@@ -202,10 +213,10 @@ func (region *Region) selectPart(span keyspan.Span, lineage []uint64, timestamp 
 		}
 		return region.makePart(span, period, min(period.EndTimestamp, timestamp)), nil
 	}
-	return nil, pb.NewInvalidError("the span %.200s has no base of cluster %d at or before %s", span, lineage[0], formatTimestamp(timestamp))
+	return nil, nil
 }
 
-// appendPart extends the last part if that has the same base and times.
+// appendPart extends the last part if that is adjacent, and has the same base and times.
 func (plan *Plan) appendPart(part *backuppb.RestorePart) {
 	if part.Timestamp < plan.Timestamp {
 		plan.StaleSpans = appendStaleSpan(plan.StaleSpans, part.Span.GetKeySpan(), part.Timestamp)
@@ -215,7 +226,7 @@ func (plan *Plan) appendPart(part *backuppb.RestorePart) {
 		last = plan.Parts[len(plan.Parts)-1]
 	}
 	if last.GetBase() != part.Base || last.Timestamp != part.Timestamp || !slices.EqualFunc(last.Rollbacks, part.Rollbacks, hasSameTimes) ||
-		!slices.EqualFunc(last.WriterEnds, part.WriterEnds, isSameWriterEnd) {
+		!slices.EqualFunc(last.WriterEnds, part.WriterEnds, isSameWriterEnd) || !bytes.Equal(last.Span.End, part.Span.Start) {
 		plan.Parts = append(plan.Parts, part)
 		return
 	}
