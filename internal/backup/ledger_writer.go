@@ -122,10 +122,9 @@ func (writer *ledgerWriter) runRound() error {
 		}
 	}
 	writer.expirer.advancePass(writer, listing)
-	if markError != nil {
-		return markError
+	if markError == nil {
+		writer.finishedSyncCount = writer.target.RequestedSyncCount
 	}
-	writer.finishedSyncCount = writer.target.RequestedSyncCount
 	return cmp.Or(err, writer.bases.updatePlan(len(segment.Bases)+len(segment.Expiries) > 0 || segment.Settings != nil))
 }
 
