@@ -187,7 +187,7 @@ func (planner *basePlanner) updatePlan(hasChanged bool) error {
 	planner.nextPlanTime, planner.plannedRequest = now+idleRoundCount*writer.Tuning.LedgerInterval/2, status.RequestedTimestamp
 	planner.timestamp, planner.held = timestamp, mapHolds(policy.holds)
 	planner.needsHold = planner.needsHold || planner.survey.hasRepeatedGap
-	planner.work.replaceQueue(planner.listRequests())
+	planner.work.replaceQueue(orderBaseRequests(planner.listRequests(), planner.work.queue, writer.collector.unreadSpans))
 	return nil
 }
 

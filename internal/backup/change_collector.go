@@ -43,6 +43,9 @@ type changeCollector struct {
 	// highestReached is the highest timestamp of a surveyed shard. While that is ahead of the clocks, only the surveys bring all
 	// shards to one timestamp, at which a restore then has every earlier write.
 	highestReached hlc.Timestamp
+	// unreadSpans are those of the shards that the last survey could not read.
+	unreadSpans               []keyspan.Span
+	markOutage, receiptOutage readOutage
 	// isBehind is set if the next round should start at once.
 	isBehind bool
 }
@@ -71,43 +74,70 @@ func (collector *changeCollector) needsLedgerTimestamp() bool {
 }
 
 func (collector *changeCollector) addMarks(segment *backuppb.Segment) error {
-	marks, err := collector.newReceiptCatalog().ListMarks(collector.ctx)
+	var marks []receipt.Mark
+	err := collector.markOutage.runRead(collector.task, func(reader *task) (err error) {
+		marks, err = reader.newReceiptCatalog().ListMarks(reader.ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	for _, mark := range marks {
 		if known := collector.ledger.GetMarkedState(mark.PurgeID); known != mark.State && known != pb.PurgeState_PURGE_STATE_UNDONE {
 			segment.Marks = append(segment.Marks, &backuppb.PurgeMark{PurgeId: mark.PurgeID, State: mark.State})
 		}
 	}
-	return err
+	return nil
+}
+
+// receiptPage has the first receipts that the ledger lacks, and the cluster's expiry bounds from after their listing.
+type receiptPage struct {
+	receipts                                            []*shardpb.Receipt
+	claims                                              map[string][]byte
+	listedThrough, expiredThrough, partlyExpiredThrough hlc.Timestamp
+}
+
+func (collector *changeCollector) readReceipts(reader *task, ledgerTimestamp hlc.Timestamp) (page receiptPage, err error) {
+	catalog := reader.newReceiptCatalog()
+	page.receipts, page.listedThrough, err = catalog.ListNewReceipts(reader.ctx, ledgerTimestamp,
+		func(purgeID string) bool { return collector.knownCommits[purgeID] != 0 }, segmentPageCount*reader.Tuning.PageBytes)
+	if err == nil {
+		page.claims, err = awaitResult(reader, func(done func(map[string][]byte, *pb.Error)) { reader.Purges.Receipts.ReadClaims(page.receipts, done) })
+	}
+	if err == nil {
+		page.expiredThrough, page.partlyExpiredThrough, err = catalog.ReadExpiryBounds(reader.ctx)
+	}
+	return page, err
 }
 
 // addChanges adds the new receipts, and then reads the settings and rules, so that those include what preceded each purge.
 // The same survey lets the next round advance ledger_timestamp, at least to minTimestamp.
 func (collector *changeCollector) addChanges(segment *backuppb.Segment, minTimestamp uint64) error {
-	summary, catalog, completeThrough := segment.Summary, collector.newReceiptCatalog(), collector.publishedThrough
+	summary, completeThrough := segment.Summary, collector.publishedThrough
 	maps.DeleteFunc(collector.knownCommits, func(_ string, commit uint64) bool { return commit <= summary.LedgerTimestamp })
 	collector.isBehind = false
-	receipts, listedThrough, err := catalog.ListNewReceipts(collector.ctx, hlc.Timestamp(summary.LedgerTimestamp),
-		func(purgeID string) bool { return collector.knownCommits[purgeID] != 0 }, segmentPageCount*collector.Tuning.PageBytes)
-	var claims map[string][]byte
+	var page receiptPage
+	err := collector.receiptOutage.runRead(collector.task, func(reader *task) (err error) {
+		page, err = collector.readReceipts(reader, hlc.Timestamp(summary.LedgerTimestamp))
+		return err
+	})
 	if err == nil {
-		claims, err = awaitResult(collector.task, func(done func(map[string][]byte, *pb.Error)) {
-			collector.Purges.Receipts.ReadClaims(receipts, done)
-		})
+		collector.addExpiry(segment, page)
 	}
-	err = cmp.Or(err, collector.addExpiry(segment, catalog), collector.addSettings(segment))
+	err = cmp.Or(err, collector.addSettings(segment))
 	unreadSpans, ruleError := collector.addRules(segment, max(collector.Clock.GetPhysicalTime(), collector.highestReached, hlc.Timestamp(minTimestamp)))
-	if err != nil {
+	if collector.unreadSpans = unreadSpans; err != nil {
 		return err
 	}
-	for _, next := range receipts {
+	for _, next := range page.receipts {
 		if slices.ContainsFunc(unreadSpans, next.ToPurge().OverlapsSpan) {
 			completeThrough = min(completeThrough, hlc.Timestamp(next.CommitTimestamp-1))
 		} else {
-			collector.addReceipt(segment, next, claims[next.Name])
+			collector.addReceipt(segment, next, page.claims[next.Name])
 		}
 	}
-	collector.isBehind = ruleError == nil && (completeThrough == 0 || listedThrough != hlc.MaxTimestamp)
-	summary.LedgerTimestamp = max(summary.LedgerTimestamp, uint64(min(completeThrough, listedThrough)))
+	collector.isBehind = ruleError == nil && (completeThrough == 0 || page.listedThrough != hlc.MaxTimestamp)
+	summary.LedgerTimestamp = max(summary.LedgerTimestamp, uint64(min(completeThrough, page.listedThrough)))
 	return ruleError
 }
 
@@ -122,15 +152,13 @@ func (collector *changeCollector) addReceipt(segment *backuppb.Segment, added *s
 }
 
 // addExpiry follows the cluster, which keeps each receipt until the ledger has it and no file needs it.
-func (collector *changeCollector) addExpiry(segment *backuppb.Segment, catalog *receipt.Catalog) error {
-	complete, partial, err := catalog.ReadExpiryBounds(collector.ctx)
-	segment.Summary.ExpiredThrough = max(segment.Summary.ExpiredThrough, uint64(partial))
+func (collector *changeCollector) addExpiry(segment *backuppb.Segment, page receiptPage) {
+	segment.Summary.ExpiredThrough = max(segment.Summary.ExpiredThrough, uint64(page.partlyExpiredThrough))
 	for _, file := range collector.ledger.State.ReceiptFiles {
-		if file.HighestCommitTimestamp <= uint64(complete) {
-			segment.RemovedReceiptsThrough = uint64(complete)
+		if file.HighestCommitTimestamp <= uint64(page.expiredThrough) {
+			segment.RemovedReceiptsThrough = uint64(page.expiredThrough)
 		}
 	}
-	return err
 }
 
 func (collector *changeCollector) addSettings(segment *backuppb.Segment) error {

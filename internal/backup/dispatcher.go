@@ -21,6 +21,8 @@ type workItem struct {
 	request *backuppb.WorkRequest
 	// err is that of the last attempt.
 	err error
+	// isDeferred is set if it is expected to fail. Such items are the last of the queue.
+	isDeferred bool
 }
 
 // dispatcher gives requests to the least busy of the nodes that can serve them, and repeats each until it succeeds.
@@ -49,12 +51,9 @@ func (service *Service) newDispatcher() *dispatcher {
 	}
 }
 
-// replaceQueue makes requests those that are not in progress.
-func (dispatcher *dispatcher) replaceQueue(requests []*backuppb.WorkRequest) {
-	dispatcher.queue = nil
-	for _, request := range requests {
-		dispatcher.queue = append(dispatcher.queue, &workItem{request: request})
-	}
+// replaceQueue makes items those that are not in progress.
+func (dispatcher *dispatcher) replaceQueue(items []*workItem) {
+	dispatcher.queue = items
 	dispatcher.sendRequests()
 }
 
@@ -136,7 +135,11 @@ func (dispatcher *dispatcher) sendRequest(node identity.NodeID, item *workItem) 
 // retryRequest counts node as busy for a while, so that another gets the request.
 func (dispatcher *dispatcher) retryRequest(node identity.NodeID, item *workItem, err error) {
 	item.err = fmt.Errorf("node %d: %w", node, err)
-	dispatcher.queue, dispatcher.nodeLoads[node] = append(dispatcher.queue, item), dispatcher.nodeLoads[node]+maxNodeWorkCount
+	index := len(dispatcher.queue)
+	for !item.isDeferred && index > 0 && dispatcher.queue[index-1].isDeferred {
+		index--
+	}
+	dispatcher.queue, dispatcher.nodeLoads[node] = slices.Insert(dispatcher.queue, index, item), dispatcher.nodeLoads[node]+maxNodeWorkCount
 	dispatcher.service.Loop.Schedule(2*dispatcher.service.getPollInterval(), func() {
 		dispatcher.nodeLoads[node] -= maxNodeWorkCount
 		dispatcher.sendRequests()
@@ -145,7 +148,11 @@ func (dispatcher *dispatcher) retryRequest(node identity.NodeID, item *workItem,
 
 // runRequests returns once each of requests has succeeded, or check has returned an error. It calls check periodically.
 func (task *task) runRequests(work *dispatcher, requests []*backuppb.WorkRequest, check func() error) (err error) {
-	for work.replaceQueue(requests); !work.isFinished() && err == nil; work.sendRequests() {
+	var items []*workItem
+	for _, request := range requests {
+		items = append(items, &workItem{request: request})
+	}
+	for work.replaceQueue(items); !work.isFinished() && err == nil; work.sendRequests() {
 		task.sleep(task.getPollInterval() / 4)
 		err = cmp.Or(work.findFailure(isPermanent), check())
 	}

@@ -23,11 +23,13 @@ func formatNumberedKey(number int, suffix string) []byte {
 	return fmt.Appendf(makeKey(1), "/%05d/%s", number, suffix)
 }
 
-// leaveLargePreparedWrite prepares unresolvedCount keys on the first shard, and makes their home shard unavailable.
-func (source *backupCluster) leaveLargePreparedWrite() {
+func (source *backupCluster) leaveLargePreparedWrite() { source.leavePreparedKeys(unresolvedCount) }
+
+// leavePreparedKeys prepares keyCount keys on the first shard, and makes their home shard unavailable.
+func (source *backupCluster) leavePreparedKeys(keyCount int) {
 	batch := &pb.WriteRequest{Id: source.makePurge("").Id, HomePosition: 1}
 	batch.Mutations = []*pb.Mutation{{Key: makeKey(source.keyCount - 1), Value: source.drawValue()}}
-	for number := range unresolvedCount {
+	for number := range keyCount {
 		batch.Mutations = append(batch.Mutations, &pb.Mutation{Key: formatNumberedKey(number, "index")})
 	}
 	gateway := source.machines[0]

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+func TestNewPlanKeepsTheTurnOfEachKey(t *testing.T) {
+	parseSpans := func(text string) (spans []keyspan.Span) { // "ab" is the span from "a" to "b".
+		for _, bounds := range strings.Fields(text) {
+			spans = append(spans, keyspan.Span{Start: []byte(bounds[:1]), End: []byte(bounds[1:])})
+		}
+		return spans
+	}
+	makeRequest := func(span keyspan.Span) *backuppb.WorkRequest {
+		return &backuppb.WorkRequest{WriteBase: &backuppb.Run{Span: pb.NewSpan(span)}}
+	}
+	for name, test := range map[string]struct{ previous, due, unread, expected string }{
+		"the first plan":          {"", "ab bc cd", "", "ab bc cd"},
+		"a span is due again":     {"bc cd", "ab bc cd", "", "bc cd ab"},
+		"a request has failed":    {"bc cd ab", "ab bc cd", "", "bc cd ab"},
+		"a split":                 {"ce ac", "ab bc cd de", "", "cd de ab bc"},
+		"a merge":                 {"cd ab bc", "ab bd", "", "bd ab"},
+		"unavailable shards":      {"bc ab", "ab bc cd", "ac", "cd bc ab"},
+		"a shard answers again":   {"bc ab", "ab bc cd", "bc", "ab cd bc"},
+		"a span is no longer due": {"cd bc ab", "ab cd", "", "cd ab"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var previous []*workItem
+			var requests []*backuppb.WorkRequest
+			for _, span := range parseSpans(test.previous) {
+				previous = append(previous, &workItem{request: makeRequest(span)})
+			}
+			for _, span := range parseSpans(test.due) {
+				requests = append(requests, makeRequest(span))
+			}
+			var actual []keyspan.Span
+			for _, item := range orderBaseRequests(requests, previous, parseSpans(test.unread)) {
+				actual = append(actual, item.request.WriteBase.Span.GetKeySpan())
+			}
+			require.Equal(t, parseSpans(test.expected), actual)
+		})
+	}
+}
