@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/rowblock"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -30,6 +32,8 @@ type liveRestore struct {
 	// part has the first keys that remain.
 	part     *backuppb.RestorePart
 	response *pb.RestoreSpanResponse
+	// surveyFailure is that of a shard outside the span, which may have the receipt of a purge that the ledger lacks.
+	surveyFailure *pb.Error
 }
 
 // RestoreSpan loads the first rows of a span for user, as of the time at which the repository has them.
@@ -90,10 +94,27 @@ func (live *liveRestore) planPage(remaining *pb.RestoreSource) error {
 	})
 }
 
+// waitForReceipts lets the shards publish the receipts of the acknowledged purges of the selected span. Any shard may be the
+// home of one, but only those of the span must answer.
+func (live *liveRestore) waitForReceipts() error {
+	span := live.selected.Span.GetKeySpan()
+	highest, err := awaitResult(live.task, func(done func(hlc.Timestamp, *pb.Error)) { live.Coordinator.FindHighestTimestamp(span, done) })
+	if err != nil {
+		return err
+	}
+	for _, surveyed := range live.surveyShards(highest) {
+		if surveyed.Error != nil && surveyed.Span.Overlaps(span) {
+			return surveyed.Error
+		}
+		live.surveyFailure = cmp.Or(live.surveyFailure, surveyed.Error)
+	}
+	return nil
+}
+
 func (live *liveRestore) planFirstPage() (err error) {
 	selected := live.selected
 	if len(selected.UndonePurges) > 0 { // The ledger resolves them.
-		err = runInOrder(func() error { return live.awaitCall(live.Coordinator.WaitForReceipts) }, live.syncLedger)
+		err = runInOrder(live.waitForReceipts, live.syncLedger)
 	}
 	if err == nil {
 		live.source, err = live.loadSharedSource(selected.Url, true)
@@ -150,7 +171,9 @@ func (live *liveRestore) resolvePurges() error {
 		later, err = live.source.resolvePurges(described)
 		return err
 	})
-	if err != nil {
+	if isPermanent(err) && live.surveyFailure != nil {
+		return fmt.Errorf("%w; the ledger may lack the purges of a shard that has not answered: %s", err, live.surveyFailure.Message)
+	} else if err != nil {
 		return err
 	} else if len(later.named) > pb.MaxUndonePurgeCount {
 		return pb.NewInvalidError("undone_purges names %d purges, above the limit of %d", len(later.named), pb.MaxUndonePurgeCount)

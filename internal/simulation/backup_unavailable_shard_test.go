@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/node"
 )
 
 const outageEverySeconds, outageKeepSeconds = 30, 60
@@ -134,4 +135,30 @@ func TestUnresolvedWritesDelayNoBaseOfLaterKeys(t *testing.T) {
 	source := startScheduledSource(t, time.Minute, outageEverySeconds, outageKeepSeconds)
 	source.leavePreparedKeys(250)
 	source.requireScheduledBases(makeKey(2))
+}
+
+func TestLiveUndoNeedsOnlyTheShardsOfItsSpan(t *testing.T) {
+	source := startSourceWithSeparateShard(t)
+	source.backupTuning.LedgerInterval = 2 * time.Second // The default. A call to a stopped node outlasts five shorter rounds.
+	source.powerOffAll()
+	source.requireProgress(source.findProblem)
+	require.Nil(t, source.trySchedule(0, 0))
+	source.putKeys(0)
+	source.runFor(30 * time.Second)
+	span := makeKeySpan(0, 3)
+	expected, _ := source.scanRows(span.GetKeySpan(), 0)
+	require.Len(t, expected, 2)
+	source.stopSecondShard(time.Hour)
+	purge := source.commitWrite(source.makePurge("", 1))
+	tryUndo := func(reference string) *pb.Error {
+		_, refusal := tryCall(source.scenario, func(gateway *node.Node, done func(*pb.RestoreSpanResponse, *pb.Error)) {
+			selected := &pb.RestoreSource{Url: repositoryURL, Span: span, UndonePurges: []string{reference}}
+			gateway.Backups.RestoreSpan("", nil, &pb.RestoreSpanRequest{Source: selected}, done)
+		})
+		return refusal
+	}
+	require.Nil(t, tryUndo(purge.Id))
+	actual, _ := source.scanRows(span.GetKeySpan(), 0)
+	require.Equal(t, expected, actual)
+	require.Contains(t, tryUndo("unknown").GetMessage(), "has not answered")
 }
