@@ -106,7 +106,11 @@ func (writer *baseWriter) isScheduled() bool { return writer.changeWriter != nil
 // writeBase writes the first readable keys of requested, which it reads from the local replica.
 func (task *task) writeBase(opened *repository.Repository, requested *backuppb.Run) (_ *backuppb.Run, err error) {
 	run := proto.CloneOf(requested)
-	run.Span = pb.NewSpan(task.findResolvedSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.EndTimestamp)))
+	resolved, err := task.findResolvedSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.EndTimestamp))
+	if err != nil {
+		return nil, err
+	}
+	run.Span = pb.NewSpan(resolved)
 	writer := &baseWriter{task: task, run: run, builder: fileBuilders.Get().(*repository.FileBuilder), query: lsm.HistoryQuery{
 		Span: run.Span.GetKeySpan(), Start: hlc.Timestamp(run.StartTimestamp), ReadTimestamp: hlc.Timestamp(run.EndTimestamp),
 		MaxBytes: task.Tuning.PageBytes,
@@ -124,22 +128,25 @@ func (task *task) writeBase(opened *repository.Repository, requested *backuppb.R
 	return run, err
 }
 
-// findResolvedSpan returns the first part of span that no write has blocked at timestamp for maxBaseWait, or span if it has none.
-// The keys that this skips stay due.
-func (task *task) findResolvedSpan(span keyspan.Span, timestamp hlc.Timestamp) keyspan.Span {
+// findResolvedSpan returns the first part of span that no write has blocked at timestamp for maxBaseWait. The keys that this
+// skips stay due. It fails if there is no such part, because a wait would delay the bases of other keys.
+func (task *task) findResolvedSpan(span keyspan.Span, timestamp hlc.Timestamp) (keyspan.Span, error) {
 	local := task.Store.FindReplicaByKey(span.Start, false)
 	if local == nil {
-		return span
+		return span, nil
 	}
 	state := local.GetState()
 	blocked := findOverlapping(state.ListUnresolvedSpans(min(timestamp, task.Clock.GetPhysicalTime().Add(-maxBaseWait))), getOwnSpan, span)
 	if len(blocked) > maxUnresolvedSpanCount { // Each span between them would be a run of the catalog.
 		blocked = []keyspan.Span{getHull(blocked)}
 	}
-	if resolved := subtractSpans([]keyspan.Span{span}, blocked); len(resolved) > 0 && state.Descriptor.GetKeySpan().ContainsKey(resolved[0].Start) {
-		return resolved[0]
+	switch resolved := subtractSpans([]keyspan.Span{span}, blocked); {
+	case len(resolved) == 0:
+		return span, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "a write in shard %d has been unresolved for over %v", state.Descriptor.Id, maxBaseWait)
+	case state.Descriptor.GetKeySpan().ContainsKey(resolved[0].Start):
+		return resolved[0], nil
 	}
-	return span
+	return span, nil
 }
 
 func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {
