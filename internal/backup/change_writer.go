@@ -143,13 +143,15 @@ func (service *Service) getRecoveryTimestamp() hlc.Timestamp {
 // those times if a round has outlasted it, the node has begun to write a shard that has missed one, or probes have succeeded since a failure.
 func (writer *changeWriter) runRounds(task *task) {
 	for writer.isCurrent() {
+		if !writer.Clock.HasReference() { // After a restart, the first round must not wait for the next time.
+			task.sleep(writer.getPollInterval())
+			continue
+		}
 		interval, written := writer.getInterval(), writer.listWrittenShards()
 		margin := interval / 8 // A round that the clocks' drift has started early stands for the next time.
 		phase := time.Duration(writer.Clock.GetPhysicalTime().Add(margin)%hlc.Timestamp(interval)) - margin
 		nextTime := writer.Loop.GetMonotonicTime() + interval - phase
-		if writer.Clock.HasReference() {
-			writer.reportError(writer.runRound(task))
-		}
+		writer.reportError(writer.runRound(task))
 		for writer.Loop.GetMonotonicTime() < nextTime && !writer.hasNewLateShard(written) {
 			task.sleep(min(nextTime-writer.Loop.GetMonotonicTime(), writer.Tuning.LedgerInterval/2))
 			if attempts := &writer.writeMonitor.attempts[liveChangeWrite]; writer.isPending(attempts) && attempts.needsRetry() {

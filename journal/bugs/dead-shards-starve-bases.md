@@ -10,6 +10,7 @@ State: fixed
 
 **Fix:** Keys keep their turn across plans, and newly due ones follow. The requests for shards that have not answered the ledger's survey come last.
 They are not omitted, because a shard can fail the survey, for example with an unpublished receipt, and still write a base.
+A request whose keys have all been unresolved for 5 s fails at once. While each waited 2 s, their turns delayed the other bases beyond the test's limit on one of ten seeds.
 
 **Tests:** `TestUnresolvedWritesDelayNoBaseOfLaterKeys` in `internal/simulation`, and `TestNewPlanKeepsTheTurnOfEachKey` in `internal/backup`.
 A simulation of 200 unavailable shards on seven nodes did not show the bug.

@@ -14,4 +14,5 @@ State: fixed
 
 **Test:** `TestUnavailableShardOfReceiptsDelaysNoBase` in `internal/simulation`.
 
-**Cost:** The ledger may continue one round later after such an outage.
+**Cost:** The ledger may continue one round later after such an outage. The first round of each new writer still waits 20 s, so the test misses its limit on one of ten other seeds,
+where slow uploads move the directory's leader twice.
