@@ -87,6 +87,8 @@ type pass struct {
 	nextDeadline time.Duration
 	// isActive is set during a step, and hasFailed from a failed step until the next tick.
 	isActive, hasFailed bool
+	// hasSucceeded is set once a search has finished without a refusal. Until then, deadline may be later than that of the previous leader.
+	hasSucceeded bool
 	// refusalTime is the monotonic time of the last delete that the search has skipped because the shard refused it, or zero.
 	refusalTime time.Duration
 }
@@ -115,9 +117,12 @@ func (enforcer *Enforcer) getSafeTime() (hlc.Timestamp, clockhistory.Steps) {
 func (enforcer *Enforcer) runTick() {
 	options := &enforcer.options
 	options.Loop.Schedule(options.MinPeriod/ticksPerPeriod, enforcer.runTick)
-	safeTime, steps := enforcer.getSafeTime()
 	now := options.Loop.GetMonotonicTime()
+	enforcer.replicas = options.Store.AppendReplicas(enforcer.replicas[:0])
+	options.Clocks.ImportLoggedOffsets(enforcer.replicas)
 	enforcer.updatePasses(now)
+	clear(enforcer.replicas)
+	safeTime, steps := enforcer.getSafeTime()
 	enforcer.stats.OverdueShardCount = 0
 	var overdueShardID identity.ShardID
 	for _, next := range enforcer.passes {
@@ -127,7 +132,9 @@ func (enforcer *Enforcer) runTick() {
 		}
 		if safeTime != 0 && !next.isActive {
 			next.hasFailed = false
-			next.scheduleSearch(safeTime, steps, now, options.MinPeriod)
+			if options.Clocks.HasImportedOffsets(next.leader) {
+				next.scheduleSearch(safeTime, steps, now, options.MinPeriod)
+			}
 		}
 	}
 	enforcer.startStep()
@@ -140,8 +147,6 @@ func (enforcer *Enforcer) updatePasses(now time.Duration) {
 		existing[next.passKey] = next
 	}
 	enforcer.passes, enforcer.stats.PolicyCount = nil, 0
-	enforcer.replicas = enforcer.options.Store.AppendReplicas(enforcer.replicas[:0])
-	defer clear(enforcer.replicas)
 	for _, local := range enforcer.replicas {
 		policies := local.GetState().Retention
 		if policies == nil || !local.IsLeader() {
@@ -174,6 +179,9 @@ func (pass *pass) scheduleSearch(safeTime hlc.Timestamp, steps clockhistory.Step
 	version := searchVersion{state.Descriptor.GetMergeGeneration(), summary.LastChange}
 	if pass.search.isFinished && (safeTime-elapsed != pass.search.time || version != pass.version || isRetryDue) || safeTime < pass.search.time {
 		next := search{class: pass.class, time: safeTime - elapsed, steps: steps}
+		if !pass.hasSucceeded {
+			next.backlogPeriod = period
+		}
 		if next.time == pass.search.time && version.mergeGeneration == pass.version.mergeGeneration && pass.refusalTime == 0 {
 			next.changedAfter = pass.version.lastChange
 		}
@@ -236,7 +244,7 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 			active.search = advanced
 		}
 		if active.search.isFinished && active.refusalTime == 0 {
-			active.deadline = active.nextDeadline
+			active.deadline, active.hasSucceeded = active.nextDeadline, true
 		}
 		enforcer.startStep()
 	}
@@ -245,6 +253,9 @@ func (enforcer *Enforcer) deleteRegions(active *pass, due []dueRegion, advanced 
 			RangeDeletes: []*pb.Span{pb.NewSpan(region.span)}, Cutoff: uint64(region.cutoff), Purge: &pb.PurgeOptions{PolicyId: region.policyID},
 		}
 		enforcer.options.Coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
+			if response.Error != nil && region.dueSearchCount > 0 {
+				active.deadline = min(active.deadline, active.nextDeadline-time.Duration(region.dueSearchCount)*advanced.backlogPeriod)
+			}
 			switch {
 			case response.Error == nil:
 				enforcer.stats.PurgeCount++
