@@ -74,7 +74,7 @@ func (applier *planApplier) applyPlan() error {
 	return applier.acceptLoss(orphanShardIDs)
 }
 
-// copySetAsideEntries rewrites the needed entries of the segments that are set aside, which are read only while a loss is recorded.
+// copySetAsideEntries rewrites the needed entries of the segments that are set aside, which acceptLoss removes.
 func (applier *planApplier) copySetAsideEntries(groups []*raftlog.Group) {
 	pins := applier.Log.GetSetAsidePins()
 	for _, group := range groups {

@@ -8,17 +8,22 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// AcceptLoss replaces the record when the node joins a successor. Unless lacksCopy is set, because a shard has no usable
-// replica on any member, it removes the kept files. It blocks.
+// AcceptLoss replaces the record when the node joins a successor. It removes the segments that are set aside, and the kept
+// tables unless lacksCopy is set, because a shard has no usable replica on any member. It blocks.
 func (manager *Manager) AcceptLoss(completeShards map[identity.ShardID]keyspan.Span, orphanShardIDs []uint64, lacksCopy bool) error {
+	if err := manager.removeSetAsideSegments(); err != nil {
+		return err
+	}
 	record := &manager.Loss
 	record.completeShards = completeShards
 	if lacksCopy {
 		record.orphanShardIDs = append(record.orphanShardIDs, orphanShardIDs...)
 	} else {
 		record.orphanShardIDs, record.suspectTables = orphanShardIDs, nil
-		if err := manager.removeUnusedFiles(); err != nil {
-			return err
+		if manager.engine.HasKeptFiles() {
+			if err := manager.engine.RemoveKeptFiles(); err != nil {
+				return err
+			}
 		}
 	}
 	if record.hasLoss && lacksCopy || len(orphanShardIDs) > 0 {
@@ -30,16 +35,16 @@ func (manager *Manager) AcceptLoss(completeShards map[identity.ShardID]keyspan.S
 	return manager.FS.SyncDirectory(manager.DataDirectory)
 }
 
-// removeUnusedFiles removes what was kept after a loss, so that no later start restores the predecessor's state from it.
-func (manager *Manager) removeUnusedFiles() error {
-	if removeSegments, finishRemoval := manager.log.PlanSetAsideRemoval(); removeSegments != nil {
-		if err := removeSegments(); err != nil {
-			return err
-		}
-		finishRemoval()
-	}
-	if !manager.engine.HasKeptFiles() {
+// removeSetAsideSegments keeps later starts from restoring a log that the plan has discarded. The live segments have every kept log,
+// also that of a shard without a copy.
+func (manager *Manager) removeSetAsideSegments() error {
+	removeSegments, finishRemoval := manager.log.PlanSetAsideRemoval()
+	if removeSegments == nil {
 		return nil
 	}
-	return manager.engine.RemoveKeptFiles()
+	if err := removeSegments(); err != nil {
+		return err
+	}
+	finishRemoval()
+	return nil
 }
