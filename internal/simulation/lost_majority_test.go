@@ -4,19 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/recovery"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const intactShardKey, lostShardKey = 1, 9
 
 // recoverWithoutOneMajority returns a successor in which the second data shard has only its replica on survivor.
-func recoverWithoutOneMajority(t *testing.T, isCheckpointed bool) (_ *scenario, gateway, survivor *machine) {
+// prepareLoss runs just before the power fails.
+func recoverWithoutOneMajority(t *testing.T, prepareLoss func(*scenario)) (_ *scenario, gateway, survivor *machine) {
 	scenario := startScenario(t, 1, func(parameters *parameters) {
 		configureThreeVotersOnSevenMachines(parameters)
 		configureHolds(parameters)
@@ -29,10 +30,7 @@ func recoverWithoutOneMajority(t *testing.T, isCheckpointed bool) (_ *scenario, 
 	require.EqualValues(t, firstShard+1, gateway.node.Routes.Find(makeKey(lostShardKey)).Shard.Id)
 	scenario.servePut(gateway, intactShardKey)
 	scenario.servePut(gateway, lostShardKey)
-	if isCheckpointed {
-		scenario.runFor(time.Second)
-		scenario.checkpointAllShards()
-	}
+	prepareLoss(scenario)
 	for index, stopped := range scenario.machines {
 		if index == 2 || index == 3 {
 			stopped.powerOff(forever)
@@ -65,7 +63,7 @@ func recoverWithoutOneMajority(t *testing.T, isCheckpointed bool) (_ *scenario, 
 
 func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
 	t.Parallel()
-	scenario, gateway, survivor := recoverWithoutOneMajority(t, false)
+	scenario, gateway, survivor := recoverWithoutOneMajority(t, func(*scenario) {})
 	requireOnlyIntactShardServes := func() {
 		scenario.runFor(10 * time.Second)
 		require.True(t, scenario.hasRow(gateway, intactShardKey))
@@ -84,14 +82,51 @@ func TestRecoveryRevivesIntactShardsBesideOneWithoutAMajority(t *testing.T) {
 
 func TestReplicaOfALostShardDelaysNoErasureInOtherShards(t *testing.T) {
 	t.Parallel()
-	isPurgeErased := func(isCheckpointed bool) bool {
-		scenario, gateway, _ := recoverWithoutOneMajority(t, isCheckpointed)
+	for _, isCheckpointed := range []bool{true, false} {
+		scenario, gateway, survivor := recoverWithoutOneMajority(t, func(scenario *scenario) {
+			if isCheckpointed {
+				scenario.runFor(time.Second)
+				scenario.checkpointAllShards()
+			}
+		})
 		scenario.runFor(10 * time.Second)
 		require.Nil(t, scenario.tryFinishRecovery(gateway))
+		put := scenario.makePut(intactShardKey)
+		require.Nil(t, scenario.serveWrite(gateway, put).Error)
 		receipt := scenario.purgeKeys(intactShardKey, intactShardKey+1)
-		scenario.runFor(2 * scenario.erasureDeadline)
-		return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED
+		scenario.requireErasure(receipt)
+		require.Zero(t, scenario.countNodesWithValue(put))
+
+		survivor.kill(time.Millisecond)
+		for range 20 {
+			scenario.runFor(time.Second)
+			require.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
+		}
+		require.NoError(t, scenario.failure)
 	}
-	require.True(t, isPurgeErased(true))
-	assert.True(knownbug.ExpectFailure(t, "lost-shard-replica-blocks-erasure"), isPurgeErased(false))
+}
+
+// The lost shard is the home of a batch, so its last replica has the batch's value for the intact shard.
+func TestPurgeIsNotErasedWhileALostShardsLogHasItsValue(t *testing.T) {
+	t.Parallel()
+	var batch *pb.WriteRequest
+	scenario, gateway, survivor := recoverWithoutOneMajority(t, func(scenario *scenario) {
+		batch = scenario.makePuts(lostShardKey, intactShardKey)
+		leader := scenario.machines[4]
+		scenario.transferLeader(firstShard+1, leader)
+		for _, stopped := range scenario.machines[2:4] {
+			stopped.kill(forever)
+		}
+		leader.process.Post(func() {
+			command := &shardpb.Command{Kind: &shardpb.Command_Write{Write: batch}}
+			leader.node.Store.FindReplica(firstShard+1).Propose(command, func(shard.Result) {})
+		})
+		scenario.runFor(time.Second)
+	})
+	scenario.runFor(10 * time.Second)
+	require.Nil(t, scenario.tryFinishRecovery(gateway))
+	receipt := scenario.purgeKeys(intactShardKey, intactShardKey+1)
+	scenario.runFor(4 * scenario.erasureDeadline)
+	require.Positive(t, survivor.countValue(batch.Mutations[1].Value))
+	require.Equal(t, pb.PurgeState_PURGE_STATE_COMMITTED, scenario.describeErasure(receipt).State)
 }

@@ -56,6 +56,7 @@ func newStore(options Options) *Store {
 		},
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: disk, Erasure: store.Erasure, Scrubber: store.Scrubber,
+		LostSpans: options.Plan.ListLostSpans(),
 	}}
 	store.Disk = scheduler.NewDiskMonitor(store.Scheduler, store.volumes, store.fail)
 	store.Inspector = &inspection.Inspector{Options: inspection.Options{

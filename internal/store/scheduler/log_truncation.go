@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -104,6 +105,22 @@ func (scheduler *Scheduler) limitLogOnFullDisk() int64 {
 	return 0
 }
 
+// makeWatermarkLookup returns the watermarks with which the entries of group are rewritten. An entry with only keys of LostSpans
+// gets the current time, because it delays no receipt: the recovery has given up every earlier purge of those keys, and none can
+// commit in the successor. If another recovery revives the shard, that time is still below its new purges.
+func (scheduler *Scheduler) makeWatermarkLookup(group *raftlog.Group) func(raft.Entry, hlc.Timestamp) hlc.Timestamp {
+	if len(scheduler.LostSpans) == 0 || group.GetKey().ShardID.IsSystem() {
+		return shard.GetEntryWatermark
+	}
+	return func(entry raft.Entry, segmentTimestamp hlc.Timestamp) hlc.Timestamp {
+		watermark := shard.GetEntryWatermark(entry, segmentTimestamp)
+		if shard.IsEntryWithinSpans(entry, scheduler.LostSpans) {
+			return max(watermark, scheduler.Clock.GetPhysicalTime())
+		}
+		return watermark
+	}
+}
+
 // releasePins truncates each group of pins that can be, and prepares that for the others.
 func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFollowers, isUrgent, isOld bool) {
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
@@ -113,7 +130,7 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 	// Logs that continue no checkpoint and nodes with kept files get none: an absent segment or manifest that returns must still join the log.
 	isErasureDue := isOld && scheduler.log.GetPinnedSegmentAge() >= scheduler.Erasure.GetSlack() && !scheduler.Replicas.HasKeptFiles()
 	rewriteGroup := func(group *raftlog.Group) {
-		group.Rewrite(shard.GetEntryWatermark)
+		group.Rewrite(scheduler.makeWatermarkLookup(group))
 		scheduler.nextRewriteBytes = max(scheduler.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
 	}
 	rewriteSmallGroup := func(group *raftlog.Group) {

@@ -88,6 +88,8 @@ type Options struct {
 	Disk      *diskspace.Allocator
 	Erasure   *ErasureSchedule
 	Scrubber  *Scrubber
+	// LostSpans are the data shards that the last recovery has left without a log.
+	LostSpans []keyspan.Span
 }
 
 // Scheduler starts the background work of a node's replicas.
