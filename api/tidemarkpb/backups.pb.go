@@ -353,8 +353,11 @@ type RestoreClusterRequest struct {
 	Fence    *Fence `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// In the dry run of a take-over: observe the repository for up to 14 s, to set Restore.is_writer_running.
 	ObservesWriter bool `protobuf:"varint,20,opt,name=observes_writer,json=observesWriter,proto3" json:"observes_writer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a take-over: the writer_state of its dry run. If the repository has left that state, the call is refused or the restore is
+	// cancelled, and nobody is fenced. Below cluster version 6, only the call checks it.
+	ExpectedWriterState *WriterState `protobuf:"bytes,21,opt,name=expected_writer_state,json=expectedWriterState,proto3" json:"expected_writer_state,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreClusterRequest) Reset() {
@@ -422,6 +425,83 @@ func (x *RestoreClusterRequest) GetObservesWriter() bool {
 	return false
 }
 
+func (x *RestoreClusterRequest) GetExpectedWriterState() *WriterState {
+	if x != nil {
+		return x.ExpectedWriterState
+	}
+	return nil
+}
+
+// WriterState is what the dry run of a take-over has seen of a repository's writer.
+type WriterState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set with observes_writer. The writer must then have added no segment or change file to the following counts.
+	MustBeStopped     bool   `protobuf:"varint,2,opt,name=must_be_stopped,json=mustBeStopped,proto3" json:"must_be_stopped,omitempty"`
+	LedgerSequence    uint64 `protobuf:"varint,3,opt,name=ledger_sequence,json=ledgerSequence,proto3" json:"ledger_sequence,omitempty"`
+	ChangeSequenceSum uint64 `protobuf:"varint,4,opt,name=change_sequence_sum,json=changeSequenceSum,proto3" json:"change_sequence_sum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WriterState) Reset() {
+	*x = WriterState{}
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterState) ProtoMessage() {}
+
+func (x *WriterState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterState.ProtoReflect.Descriptor instead.
+func (*WriterState) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WriterState) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *WriterState) GetMustBeStopped() bool {
+	if x != nil {
+		return x.MustBeStopped
+	}
+	return false
+}
+
+func (x *WriterState) GetLedgerSequence() uint64 {
+	if x != nil {
+		return x.LedgerSequence
+	}
+	return 0
+}
+
+func (x *WriterState) GetChangeSequenceSum() uint64 {
+	if x != nil {
+		return x.ChangeSequenceSum
+	}
+	return 0
+}
+
 type RestoreSpanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *RestoreSource         `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -441,7 +521,7 @@ type RestoreSpanRequest struct {
 
 func (x *RestoreSpanRequest) Reset() {
 	*x = RestoreSpanRequest{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +533,7 @@ func (x *RestoreSpanRequest) String() string {
 func (*RestoreSpanRequest) ProtoMessage() {}
 
 func (x *RestoreSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +546,7 @@ func (x *RestoreSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSpanRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSpanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreSpanRequest) GetSource() *RestoreSource {
@@ -522,7 +602,7 @@ type RestoreSpanResponse struct {
 
 func (x *RestoreSpanResponse) Reset() {
 	*x = RestoreSpanResponse{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +614,7 @@ func (x *RestoreSpanResponse) String() string {
 func (*RestoreSpanResponse) ProtoMessage() {}
 
 func (x *RestoreSpanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +627,7 @@ func (x *RestoreSpanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSpanResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSpanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreSpanResponse) GetRestore() *Restore {
@@ -597,7 +677,7 @@ type BackupSchedule struct {
 
 func (x *BackupSchedule) Reset() {
 	*x = BackupSchedule{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +689,7 @@ func (x *BackupSchedule) String() string {
 func (*BackupSchedule) ProtoMessage() {}
 
 func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +702,7 @@ func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
 func (*BackupSchedule) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupSchedule) GetEverySeconds() uint64 {
@@ -651,7 +731,7 @@ type RestorablePeriod struct {
 
 func (x *RestorablePeriod) Reset() {
 	*x = RestorablePeriod{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +743,7 @@ func (x *RestorablePeriod) String() string {
 func (*RestorablePeriod) ProtoMessage() {}
 
 func (x *RestorablePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +756,7 @@ func (x *RestorablePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorablePeriod.ProtoReflect.Descriptor instead.
 func (*RestorablePeriod) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestorablePeriod) GetWriterClusterId() uint64 {
@@ -712,7 +792,7 @@ type StaleSpan struct {
 
 func (x *StaleSpan) Reset() {
 	*x = StaleSpan{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +804,7 @@ func (x *StaleSpan) String() string {
 func (*StaleSpan) ProtoMessage() {}
 
 func (x *StaleSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +817,7 @@ func (x *StaleSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleSpan.ProtoReflect.Descriptor instead.
 func (*StaleSpan) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StaleSpan) GetSpan() *Span {
@@ -777,7 +857,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +869,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +882,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Repository) GetUrl() string {
@@ -899,7 +979,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupStatus) GetRepository() *Repository {
@@ -1014,7 +1094,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1106,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1119,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreSource) GetUrl() string {
@@ -1101,6 +1181,7 @@ type Restore struct {
 	LedgerTimestamp uint64 `protobuf:"fixed64,4,opt,name=ledger_timestamp,json=ledgerTimestamp,proto3" json:"ledger_timestamp,omitempty"`
 	// The spans that are restored at an earlier time than source.timestamp. Those with the timestamp zero are left out.
 	// Above 20, the last one encloses the others, except in the response of RestoreCluster with allow_missing.
+	// From cluster version 6, an ended restore has only their timestamps, because a bound may be the key of a purged row.
 	StaleSpans []*StaleSpan `protobuf:"bytes,5,rep,name=stale_spans,json=staleSpans,proto3" json:"stale_spans,omitempty"`
 	// The size of the keys and values in the bases that are read, and of those that have been written.
 	BaseRowBytes     uint64 `protobuf:"varint,6,opt,name=base_row_bytes,json=baseRowBytes,proto3" json:"base_row_bytes,omitempty"`
@@ -1120,13 +1201,15 @@ type Restore struct {
 	ShortenedHolds     []*Hold `protobuf:"bytes,41,rep,name=shortened_holds,json=shortenedHolds,proto3" json:"shortened_holds,omitempty"`
 	// Only with observes_writer: the repository has changed during the dry run.
 	IsWriterRunning bool `protobuf:"varint,42,opt,name=is_writer_running,json=isWriterRunning,proto3" json:"is_writer_running,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The state of the repository for which a take-over was planned.
+	WriterState   *WriterState `protobuf:"bytes,43,opt,name=writer_state,json=writerState,proto3" json:"writer_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1221,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_backups_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_backups_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1234,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_backups_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restore) GetSource() *RestoreSource {
@@ -1266,6 +1349,13 @@ func (x *Restore) GetIsWriterRunning() bool {
 	return false
 }
 
+func (x *Restore) GetWriterState() *WriterState {
+	if x != nil {
+		return x.WriterState
+	}
+	return nil
+}
+
 var File_api_tidemarkpb_backups_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_backups_proto_rawDesc = "" +
@@ -1285,14 +1375,21 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x15VerifyBackupsResponse\x12.\n" +
 	"\x13verified_file_count\x18\x01 \x01(\x04R\x11verifiedFileCount\x120\n" +
 	"\x14remaining_file_count\x18\x02 \x01(\x04R\x12remainingFileCount\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xd9\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa7\x02\n" +
 	"\x15RestoreClusterRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12(\n" +
 	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12'\n" +
-	"\x0fobserves_writer\x18\x14 \x01(\bR\x0eobservesWriter\"\xdc\x01\n" +
+	"\x0fobserves_writer\x18\x14 \x01(\bR\x0eobservesWriter\x12L\n" +
+	"\x15expected_writer_state\x18\x15 \x01(\v2\x18.tidemark.v1.WriterStateR\x13expectedWriterState\"\xad\x01\n" +
+	"\vWriterState\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
+	"\x0fmust_be_stopped\x18\x02 \x01(\bR\rmustBeStopped\x12'\n" +
+	"\x0fledger_sequence\x18\x03 \x01(\x04R\x0eledgerSequence\x12.\n" +
+	"\x13change_sequence_sum\x18\x04 \x01(\x04R\x11changeSequenceSum\"\xdc\x01\n" +
 	"\x12RestoreSpanRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12,\n" +
 	"\x12allow_lost_deletes\x18\x02 \x01(\bR\x10allowLostDeletes\x12\x1c\n" +
@@ -1354,7 +1451,7 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12!\n" +
 	"\fapply_undone\x18\x14 \x01(\bR\vapplyUndone\x12#\n" +
-	"\rallow_missing\x18\x15 \x01(\bR\fallowMissing\"\xc8\x05\n" +
+	"\rallow_missing\x18\x15 \x01(\bR\fallowMissing\"\x85\x06\n" +
 	"\aRestore\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12/\n" +
@@ -1374,7 +1471,8 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x11partial_batch_ids\x18\x1f \x03(\tR\x0fpartialBatchIds\x120\n" +
 	"\x14shortened_hold_count\x18( \x01(\rR\x12shortenedHoldCount\x12:\n" +
 	"\x0fshortened_holds\x18) \x03(\v2\x11.tidemark.v1.HoldR\x0eshortenedHolds\x12*\n" +
-	"\x11is_writer_running\x18* \x01(\bR\x0fisWriterRunning*\xfb\x01\n" +
+	"\x11is_writer_running\x18* \x01(\bR\x0fisWriterRunning\x12;\n" +
+	"\fwriter_state\x18+ \x01(\v2\x18.tidemark.v1.WriterStateR\vwriterState*\xfb\x01\n" +
 	"\fRestoreState\x12\x1d\n" +
 	"\x19RESTORE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RESTORE_STATE_CLOSING\x10\x01\x12 \n" +
@@ -1407,7 +1505,7 @@ func file_api_tidemarkpb_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tidemarkpb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_tidemarkpb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_tidemarkpb_backups_proto_goTypes = []any{
 	(RestoreState)(0),              // 0: tidemark.v1.RestoreState
 	(*ChangeBackupsRequest)(nil),   // 1: tidemark.v1.ChangeBackupsRequest
@@ -1416,58 +1514,61 @@ var file_api_tidemarkpb_backups_proto_goTypes = []any{
 	(*VerifyBackupsRequest)(nil),   // 4: tidemark.v1.VerifyBackupsRequest
 	(*VerifyBackupsResponse)(nil),  // 5: tidemark.v1.VerifyBackupsResponse
 	(*RestoreClusterRequest)(nil),  // 6: tidemark.v1.RestoreClusterRequest
-	(*RestoreSpanRequest)(nil),     // 7: tidemark.v1.RestoreSpanRequest
-	(*RestoreSpanResponse)(nil),    // 8: tidemark.v1.RestoreSpanResponse
-	(*BackupSchedule)(nil),         // 9: tidemark.v1.BackupSchedule
-	(*RestorablePeriod)(nil),       // 10: tidemark.v1.RestorablePeriod
-	(*StaleSpan)(nil),              // 11: tidemark.v1.StaleSpan
-	(*Repository)(nil),             // 12: tidemark.v1.Repository
-	(*BackupStatus)(nil),           // 13: tidemark.v1.BackupStatus
-	(*RestoreSource)(nil),          // 14: tidemark.v1.RestoreSource
-	(*Restore)(nil),                // 15: tidemark.v1.Restore
-	(*Fence)(nil),                  // 16: tidemark.v1.Fence
-	(*Span)(nil),                   // 17: tidemark.v1.Span
-	(*Hold)(nil),                   // 18: tidemark.v1.Hold
+	(*WriterState)(nil),            // 7: tidemark.v1.WriterState
+	(*RestoreSpanRequest)(nil),     // 8: tidemark.v1.RestoreSpanRequest
+	(*RestoreSpanResponse)(nil),    // 9: tidemark.v1.RestoreSpanResponse
+	(*BackupSchedule)(nil),         // 10: tidemark.v1.BackupSchedule
+	(*RestorablePeriod)(nil),       // 11: tidemark.v1.RestorablePeriod
+	(*StaleSpan)(nil),              // 12: tidemark.v1.StaleSpan
+	(*Repository)(nil),             // 13: tidemark.v1.Repository
+	(*BackupStatus)(nil),           // 14: tidemark.v1.BackupStatus
+	(*RestoreSource)(nil),          // 15: tidemark.v1.RestoreSource
+	(*Restore)(nil),                // 16: tidemark.v1.Restore
+	(*Fence)(nil),                  // 17: tidemark.v1.Fence
+	(*Span)(nil),                   // 18: tidemark.v1.Span
+	(*Hold)(nil),                   // 19: tidemark.v1.Hold
 }
 var file_api_tidemarkpb_backups_proto_depIdxs = []int32{
-	9,  // 0: tidemark.v1.ChangeBackupsRequest.schedule:type_name -> tidemark.v1.BackupSchedule
-	16, // 1: tidemark.v1.ChangeBackupsRequest.fence:type_name -> tidemark.v1.Fence
-	14, // 2: tidemark.v1.RestoreClusterRequest.source:type_name -> tidemark.v1.RestoreSource
-	16, // 3: tidemark.v1.RestoreClusterRequest.fence:type_name -> tidemark.v1.Fence
-	14, // 4: tidemark.v1.RestoreSpanRequest.source:type_name -> tidemark.v1.RestoreSource
-	15, // 5: tidemark.v1.RestoreSpanResponse.restore:type_name -> tidemark.v1.Restore
-	17, // 6: tidemark.v1.StaleSpan.span:type_name -> tidemark.v1.Span
-	9,  // 7: tidemark.v1.Repository.schedule:type_name -> tidemark.v1.BackupSchedule
-	10, // 8: tidemark.v1.Repository.periods:type_name -> tidemark.v1.RestorablePeriod
-	11, // 9: tidemark.v1.Repository.stale_spans:type_name -> tidemark.v1.StaleSpan
-	12, // 10: tidemark.v1.BackupStatus.repository:type_name -> tidemark.v1.Repository
-	15, // 11: tidemark.v1.BackupStatus.restore:type_name -> tidemark.v1.Restore
-	17, // 12: tidemark.v1.RestoreSource.span:type_name -> tidemark.v1.Span
-	14, // 13: tidemark.v1.Restore.source:type_name -> tidemark.v1.RestoreSource
-	0,  // 14: tidemark.v1.Restore.state:type_name -> tidemark.v1.RestoreState
-	11, // 15: tidemark.v1.Restore.stale_spans:type_name -> tidemark.v1.StaleSpan
-	18, // 16: tidemark.v1.Restore.shortened_holds:type_name -> tidemark.v1.Hold
-	1,  // 17: tidemark.v1.Backups.CreateBackup:input_type -> tidemark.v1.ChangeBackupsRequest
-	1,  // 18: tidemark.v1.Backups.ScheduleBackups:input_type -> tidemark.v1.ChangeBackupsRequest
-	1,  // 19: tidemark.v1.Backups.DetachRepository:input_type -> tidemark.v1.ChangeBackupsRequest
-	2,  // 20: tidemark.v1.Backups.GetBackupStatus:input_type -> tidemark.v1.GetBackupStatusRequest
-	3,  // 21: tidemark.v1.Backups.ListBackups:input_type -> tidemark.v1.ListBackupsRequest
-	4,  // 22: tidemark.v1.Backups.VerifyBackups:input_type -> tidemark.v1.VerifyBackupsRequest
-	6,  // 23: tidemark.v1.Backups.RestoreCluster:input_type -> tidemark.v1.RestoreClusterRequest
-	7,  // 24: tidemark.v1.Backups.RestoreSpan:input_type -> tidemark.v1.RestoreSpanRequest
-	13, // 25: tidemark.v1.Backups.CreateBackup:output_type -> tidemark.v1.BackupStatus
-	13, // 26: tidemark.v1.Backups.ScheduleBackups:output_type -> tidemark.v1.BackupStatus
-	13, // 27: tidemark.v1.Backups.DetachRepository:output_type -> tidemark.v1.BackupStatus
-	13, // 28: tidemark.v1.Backups.GetBackupStatus:output_type -> tidemark.v1.BackupStatus
-	12, // 29: tidemark.v1.Backups.ListBackups:output_type -> tidemark.v1.Repository
-	5,  // 30: tidemark.v1.Backups.VerifyBackups:output_type -> tidemark.v1.VerifyBackupsResponse
-	15, // 31: tidemark.v1.Backups.RestoreCluster:output_type -> tidemark.v1.Restore
-	8,  // 32: tidemark.v1.Backups.RestoreSpan:output_type -> tidemark.v1.RestoreSpanResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 0: tidemark.v1.ChangeBackupsRequest.schedule:type_name -> tidemark.v1.BackupSchedule
+	17, // 1: tidemark.v1.ChangeBackupsRequest.fence:type_name -> tidemark.v1.Fence
+	15, // 2: tidemark.v1.RestoreClusterRequest.source:type_name -> tidemark.v1.RestoreSource
+	17, // 3: tidemark.v1.RestoreClusterRequest.fence:type_name -> tidemark.v1.Fence
+	7,  // 4: tidemark.v1.RestoreClusterRequest.expected_writer_state:type_name -> tidemark.v1.WriterState
+	15, // 5: tidemark.v1.RestoreSpanRequest.source:type_name -> tidemark.v1.RestoreSource
+	16, // 6: tidemark.v1.RestoreSpanResponse.restore:type_name -> tidemark.v1.Restore
+	18, // 7: tidemark.v1.StaleSpan.span:type_name -> tidemark.v1.Span
+	10, // 8: tidemark.v1.Repository.schedule:type_name -> tidemark.v1.BackupSchedule
+	11, // 9: tidemark.v1.Repository.periods:type_name -> tidemark.v1.RestorablePeriod
+	12, // 10: tidemark.v1.Repository.stale_spans:type_name -> tidemark.v1.StaleSpan
+	13, // 11: tidemark.v1.BackupStatus.repository:type_name -> tidemark.v1.Repository
+	16, // 12: tidemark.v1.BackupStatus.restore:type_name -> tidemark.v1.Restore
+	18, // 13: tidemark.v1.RestoreSource.span:type_name -> tidemark.v1.Span
+	15, // 14: tidemark.v1.Restore.source:type_name -> tidemark.v1.RestoreSource
+	0,  // 15: tidemark.v1.Restore.state:type_name -> tidemark.v1.RestoreState
+	12, // 16: tidemark.v1.Restore.stale_spans:type_name -> tidemark.v1.StaleSpan
+	19, // 17: tidemark.v1.Restore.shortened_holds:type_name -> tidemark.v1.Hold
+	7,  // 18: tidemark.v1.Restore.writer_state:type_name -> tidemark.v1.WriterState
+	1,  // 19: tidemark.v1.Backups.CreateBackup:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 20: tidemark.v1.Backups.ScheduleBackups:input_type -> tidemark.v1.ChangeBackupsRequest
+	1,  // 21: tidemark.v1.Backups.DetachRepository:input_type -> tidemark.v1.ChangeBackupsRequest
+	2,  // 22: tidemark.v1.Backups.GetBackupStatus:input_type -> tidemark.v1.GetBackupStatusRequest
+	3,  // 23: tidemark.v1.Backups.ListBackups:input_type -> tidemark.v1.ListBackupsRequest
+	4,  // 24: tidemark.v1.Backups.VerifyBackups:input_type -> tidemark.v1.VerifyBackupsRequest
+	6,  // 25: tidemark.v1.Backups.RestoreCluster:input_type -> tidemark.v1.RestoreClusterRequest
+	8,  // 26: tidemark.v1.Backups.RestoreSpan:input_type -> tidemark.v1.RestoreSpanRequest
+	14, // 27: tidemark.v1.Backups.CreateBackup:output_type -> tidemark.v1.BackupStatus
+	14, // 28: tidemark.v1.Backups.ScheduleBackups:output_type -> tidemark.v1.BackupStatus
+	14, // 29: tidemark.v1.Backups.DetachRepository:output_type -> tidemark.v1.BackupStatus
+	14, // 30: tidemark.v1.Backups.GetBackupStatus:output_type -> tidemark.v1.BackupStatus
+	13, // 31: tidemark.v1.Backups.ListBackups:output_type -> tidemark.v1.Repository
+	5,  // 32: tidemark.v1.Backups.VerifyBackups:output_type -> tidemark.v1.VerifyBackupsResponse
+	16, // 33: tidemark.v1.Backups.RestoreCluster:output_type -> tidemark.v1.Restore
+	9,  // 34: tidemark.v1.Backups.RestoreSpan:output_type -> tidemark.v1.RestoreSpanResponse
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_backups_proto_init() }
@@ -1483,7 +1584,7 @@ func file_api_tidemarkpb_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_backups_proto_rawDesc), len(file_api_tidemarkpb_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -88,6 +88,10 @@ const (
 	CountedStreams Gate = 6
 	// LoggedClockOffsets makes a shard log its leader's clock offset before a write, unless the directory has it.
 	LoggedClockOffsets Gate = 6
+	// ConditionalTakeOvers makes the record of a restore keep the state of the repository on which its fence depends.
+	ConditionalTakeOvers Gate = 6
+	// StaleBoundRemoval removes the bounds of the stale spans from the record of an ended restore.
+	StaleBoundRemoval Gate = 6
 )
 
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
