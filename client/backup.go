@@ -15,7 +15,11 @@ import (
 
 // getFirstAttemptTimeout returns that of a call of callService.
 func getFirstAttemptTimeout(request any) time.Duration {
-	switch request.(type) {
+	switch request := request.(type) {
+	case *pb.MarkPurgeUndoneRequest:
+		if request.IsDryRun { // It waits up to 10 s for the ledger.
+			return 3 * purgeAttemptTimeout
+		}
 	case *pb.ListBackupsRequest, *pb.VerifyBackupsRequest, *pb.RestoreClusterRequest, *pb.RestoreSpanRequest:
 		return time.Minute
 	}

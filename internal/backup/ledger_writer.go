@@ -105,7 +105,9 @@ func (writer *ledgerWriter) runRound() error {
 		writer.addExpiries(segment, listing)
 	}
 	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog, segment.Expiries...)
-	isIdle := hasOnlySummary(segment) && listing == nil &&
+	// Only an append shows that the ledger can take the marks that follow a sync.
+	isSyncing := markError == nil && writer.target.RequestedSyncCount > max(writer.finishedSyncCount, writer.target.FinishedSyncCount)
+	isIdle := hasOnlySummary(segment) && listing == nil && !isSyncing &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now := writer.Loop.GetMonotonicTime()
 	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,8 @@ type liveRestore struct {
 	response *pb.RestoreSpanResponse
 	// surveyFailure is that of a shard outside the span, which may have the receipt of a purge that the ledger lacks.
 	surveyFailure *pb.Error
+	// recentPurges has, by ID, the purges that selected names, and that the ledger may have lacked before its sync.
+	recentPurges map[string]*pb.Purge
 }
 
 // RestoreSpan loads the first rows of a span for user, as of the time at which the repository has them.
@@ -111,10 +114,45 @@ func (live *liveRestore) waitForReceipts() error {
 	return nil
 }
 
+// listRecentPurges sets recentPurges. A sync of the ledger promises its marks, and not its receipts.
+func (live *liveRestore) listRecentPurges() error {
+	live.recentPurges = map[string]*pb.Purge{}
+	catalog, isListed := live.newReceiptCatalog(), map[string]bool{}
+	for after := hlc.Timestamp(live.attachment.GetStatus().GetRepository().GetLedgerTimestamp()); after < hlc.MaxTimestamp; {
+		receipts, through, err := catalog.ListNewReceipts(live.ctx, after, func(purgeID string) bool { return isListed[purgeID] },
+			segmentPageCount*live.Tuning.PageBytes)
+		if err != nil {
+			return err
+		}
+		for _, receipt := range receipts {
+			isListed[receipt.GetPurgeID()] = true
+			if isPurgeNamed(live.selected, receipt) || receipt.Name != "" && slices.Contains(live.selected.UndonePurges, receipt.Name) {
+				live.recentPurges[receipt.GetPurgeID()] = receipt.ToPurge()
+			}
+		}
+		after = through
+	}
+	return nil
+}
+
+// checkRecentPurges fails unless later has each of recentPurges that the restore must undo.
+func (live *liveRestore) checkRecentPurges(later laterPurges) error {
+	for _, receipt := range later.named {
+		delete(live.recentPurges, receipt.GetPurgeID())
+	}
+	for _, purgeID := range slices.Sorted(maps.Keys(live.recentPurges)) {
+		if isLaterPurge(live.response.Restore, live.recentPurges[purgeID]) {
+			return fmt.Errorf("the ledger of %s does not have purge %s yet; see 'tidemark status': %s",
+				live.selected.Url, purgeID, live.attachment.GetStatus().GetError())
+		}
+	}
+	return nil
+}
+
 func (live *liveRestore) planFirstPage() (err error) {
 	selected := live.selected
 	if len(selected.UndonePurges) > 0 { // The ledger resolves them.
-		err = runInOrder(live.waitForReceipts, live.syncLedger)
+		err = runInOrder(live.waitForReceipts, live.listRecentPurges, live.checkLedger)
 	}
 	if err == nil {
 		live.source, err = live.loadSharedSource(selected.Url, true)
@@ -174,6 +212,8 @@ func (live *liveRestore) resolvePurges() error {
 	if isPermanent(err) && live.surveyFailure != nil {
 		return fmt.Errorf("%w; the ledger may lack the purges of a shard that has not answered: %s", err, live.surveyFailure.Message)
 	} else if err != nil {
+		return err
+	} else if err := live.checkRecentPurges(later); err != nil {
 		return err
 	} else if len(later.named) > pb.MaxUndonePurgeCount {
 		return pb.NewInvalidError("undone_purges names %d purges, above the limit of %d", len(later.named), pb.MaxUndonePurgeCount)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 // syncIntervalCount is the number of ledger intervals for which WaitForMarks waits.
 const syncIntervalCount = 5
+
+var errSyncTimeout = errors.New("an undo must be recorded in the backups, but the cluster cannot append to the ledger")
 
 // GetBackupState implements receipt.Backups.
 func (service *Service) GetBackupState() *receipt.BackupState {
@@ -45,6 +48,35 @@ func (service *Service) WaitForMarks(done func(*pb.Error)) {
 	})
 }
 
+// CheckLedger implements receipt.Backups. An undo checks each of its purges, so one success stands for a ledger interval, or until a new error.
+func (service *Service) CheckLedger(done func(*pb.Error)) {
+	service.SyncBackupState(func(failure *pb.Error) {
+		if failure != nil || service.attachment == nil ||
+			service.Loop.GetMonotonicTime() < service.ledgerCheckTime && service.attachment.Status.Error == service.checkedLedgerError {
+			done(failure)
+			return
+		}
+		service.startTask(func(task *task) {
+			err := task.checkLedger()
+			if err == nil {
+				service.ledgerCheckTime = service.Loop.GetMonotonicTime() + service.Tuning.LedgerInterval
+				service.checkedLedgerError = service.attachment.GetStatus().GetError()
+			}
+			done(convertError(err))
+		})
+	})
+}
+
+// checkLedger is syncLedger for an undo that has marked nothing yet. Clients do not repeat its timeout, so they report the cause.
+func (task *task) checkLedger() error {
+	err := task.syncLedger()
+	if errors.Is(err, errSyncTimeout) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "%s", convertError(err).Message)
+	}
+	return err
+}
+
+// syncLedger waits until the writer has appended a segment with every mark that was stored before the call.
 func (task *task) syncLedger() error {
 	var id, count uint64
 	err := updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error {
@@ -58,7 +90,7 @@ func (task *task) syncLedger() error {
 	// No restore reads the later files of a fenced cluster.
 	for err == nil && task.attachment.GetId() == id && task.attachment.GetFinishedSyncCount() < count && !task.attachment.Status.IsFenced {
 		if status := task.attachment.Status; task.Loop.GetMonotonicTime() >= deadline {
-			return fmt.Errorf("the ledger of %s does not have the undo yet; see 'tidemark status': %s", status.Repository.Url, status.Error)
+			return fmt.Errorf("%w of %s; see 'tidemark status': %s", errSyncTimeout, status.Repository.Url, status.Error)
 		}
 		task.sleep(task.getPollInterval() / 4)
 	}

@@ -134,8 +134,8 @@ func (step *restoreStep) reopenShards() (err error) {
 	if step.record.Restore.State == restoreComplete {
 		step.source, err = step.loadSource(step.record.Restore.Source.Url, step.record.RepositoryId)
 		if err == nil {
-			err = runInOrder(step.checkPurgesAreKept, step.markHeldShards, step.copyMarks, step.copyReceipts, step.copyRules, step.copyRows,
-				step.checkPurgesAreKept)
+			err = runInOrder(step.recomputeStaleBounds, step.checkPurgesAreKept, step.markHeldShards, step.copyMarks, step.copyReceipts,
+				step.copyRules, step.copyRows, step.checkPurgesAreKept)
 		}
 		if err == nil {
 			rowsTimestamp, err = step.logInTargetSpans(newAddCommand(step.record, keyspan.Span{}))

@@ -115,6 +115,9 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 		return nil, err
 	}
 	source, err := task.loadSource(request.Source.Url, 0)
+	if err == nil && call.TakeOver {
+		err = task.checkWriterState(source, call.ExpectedWriterState)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +141,11 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	record.MayHaveLostNames = version.NameCutoffs.IsEnabled(task.Directory.GetClusterVersion())
 	if call.IsDryRun && request.Source.AllowMissing {
 		record.Restore.StaleSpans = plan.StaleSpans
+	}
+	if call.TakeOver && call.IsDryRun {
+		record.Restore.WriterState = source.getWriterState(call.ObservesWriter)
+	} else if call.TakeOver && version.ConditionalTakeOvers.IsEnabled(task.Directory.GetClusterVersion()) {
+		record.Restore.WriterState = source.getWriterState(call.ExpectedWriterState.GetMustBeStopped())
 	}
 	err = task.probeNodes(source.url, source.GetID())
 	switch {
@@ -336,7 +344,7 @@ func (step *restoreStep) fixLedger() error {
 		err = runInOrder(step.checkNoLegalHolds, describeLedger)
 	}
 	// A third cluster may have taken over from this one since the step began.
-	if err == nil && step.record.Restore.TakeOver && !step.hasPredecessorServed() {
+	if err == nil && step.record.Restore.TakeOver && !step.hasPredecessorServed() && !step.isPredecessorFenced() {
 		err = runInOrder(step.confirmState, func() error { return step.fenceWriter(plan) })
 	}
 	if err == nil && ledger.State.Sequence > sequence+1 {
@@ -375,6 +383,7 @@ func (step *restoreStep) openShards(finalState pb.RestoreState) error {
 	}
 	return step.updateRecord(func(record *backuppb.RestoreRecord) {
 		record.Restore.State = finalState
+		step.removeStaleBounds(record)
 		if finalState == restoreComplete {
 			record.Restore.Error = ""
 		}

@@ -103,7 +103,10 @@ type Service struct {
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
 	// Each of these is set while its task runs.
-	isDriving, isCheckingRestore, isWatchingSuccession, isAnnouncingRestore bool
+	isDriving, isCheckingRestore, isWatchingSuccession, isAnnouncingRestore, isRemovingStaleBounds bool
+	// ledgerCheckTime is the monotonic time from which CheckLedger checks again. checkedLedgerError is the status's error at its last success.
+	ledgerCheckTime    time.Duration
+	checkedLedgerError string
 	// fallbackExpirer outlives the ledger writers whose appends fail.
 	fallbackExpirer expirer
 	writeMonitor    writeMonitor
@@ -191,6 +194,9 @@ func watchSetting[Value any, Pointer rpc.MessagePointer[Value]](service *Service
 			service.startUniqueTask(&service.isAnnouncingRestore, (*task).announceRestore)
 		} else if service.needsRestoreCheck() {
 			service.startUniqueTask(&service.isCheckingRestore, (*task).checkEndedRestore)
+		}
+		if service.hasEndedStaleBounds() {
+			service.startUniqueTask(&service.isRemovingStaleBounds, (*task).waitToRemoveStaleBounds)
 		}
 	})
 }

@@ -58,10 +58,13 @@ func replaceTakeOvers(catalog *backuppb.Catalog, takeOvers []*backuppb.TakeOver)
 	return &backuppb.Catalog{Runs: catalog.Runs, ChangeStreams: catalog.ChangeStreams, TakeOvers: takeOvers}
 }
 
-// fenceWriter takes the repository over for a restore with plan.
+// fenceWriter takes the repository over for a restore with plan, unless it has left the state for which that was made.
 func (step *restoreStep) fenceWriter(plan *repository.Plan) error {
 	source, selected := step.source, step.record.Restore.Source
 	return step.takeOver(source, func(_ *backuppb.Segment, record *backuppb.TakeOver, _ []*backuppb.LedgerReceipt) error {
+		if err := step.checkWriterState(source, step.record.Restore.WriterState); err != nil {
+			return err
+		}
 		originals, _ := source.listShortenedHolds(nil, plan)
 		record.PreviousEndTimestamp, record.Restored = uint64(source.GetHighestTimestamp()), &backuppb.RestoredState{
 			Timestamp: plan.Timestamp, StaleSpans: plan.StaleSpans, UndonePurges: selected.UndonePurges, ShortenedHolds: originals,

@@ -21,6 +21,9 @@ func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.
 	if err == nil {
 		planned, err = restore.planLiveRestore(ctx, cluster, runner)
 	}
+	if err == nil && !restore.isConfirmed && len(planned.Source.UndonePurges) > 0 { // The question may have outdated the checks.
+		_, err = restore.checkSource(ctx, cluster, &restore.source)
+	}
 	if err == nil {
 		err = restore.runLiveRestore(ctx, cluster, runner, planned)
 	}
@@ -125,6 +128,7 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 	} else if _, releaseHold, err = restore.holdHistory(ctx, span, asOf); err != nil {
 		return err
 	}
+	restore.mayHaveChanged.Store(true)
 	for _, policyID := range restore.listPolicyIDs() {
 		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
 			releaseHold(false)
@@ -137,7 +141,9 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 		return false
 	})
 	releaseHold(err != nil)
-	if err != nil {
+	if getExitCode(err) == exitPreconditionFailed && len(restore.listPolicyIDs()) > 0 { // The ledger has failed after they were stopped.
+		return exitError{err, exitUnavailable}
+	} else if err != nil {
 		return err
 	}
 	return restore.printLoadResult(progress, 0)

@@ -129,12 +129,15 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 	} else if err == nil {
 		err = restore.confirmPlan(planned, "Restore this into the cluster, whose writes and purges the repository will not get?")
 	}
+	staleSpans := planned.GetStaleSpans()
 	if err == nil {
-		request.IsDryRun, request.ObservesWriter = false, false
+		request.IsDryRun, request.ObservesWriter, request.ExpectedWriterState = false, false, planned.WriterState
 		planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
 	}
 	if err != nil {
 		return err
+	} else if planned.State < pb.RestoreState_RESTORE_STATE_COMPLETE { // A repeated call may find it ended.
+		staleSpans = planned.StaleSpans
 	}
 	printProgress := restore.makeProgressLimiter()
 	status, err := restore.waitForBackupStatus(ctx, cluster, func(status *pb.BackupStatus) bool {
@@ -155,8 +158,11 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		return newInputError("%s: %s", restoreFailureMessage, result.Error)
 	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
 		return newInputError("the restore has written nothing: %s", result.Error)
+	case result.TakeOver && status.IsFenced:
+		return newExitError(exitOutcomeUnknown, "the restore is complete, but another cluster has taken %s over since, so this one has no backups",
+			result.Source.Url)
 	}
-	status.Restore.StaleSpans = planned.StaleSpans // The status has at most 20.
+	status.Restore.StaleSpans = staleSpans // The status has at most 20, without their bounds.
 	return restore.printResult(status.Restore, func(writer io.Writer) {
 		printRow(writer, "Restored:", fmt.Sprintf("%s (%s)", formatCount(status.Restore.RestoredRowCount, "row"),
 			formatByteCount(status.Restore.RestoredRowBytes)))

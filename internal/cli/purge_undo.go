@@ -92,7 +92,7 @@ func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isCon
 	if err != nil {
 		return err
 	}
-	progress, err := undo.Run(ctx, func() { app.mayHaveChanged.Store(true) })
+	progress, err := undo.Run(ctx)
 	if err != nil {
 		return err
 	}

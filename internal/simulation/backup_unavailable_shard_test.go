@@ -76,7 +76,13 @@ func (source *backupCluster) requireRestoreWithoutShard(missing keyspan.Span) {
 	target := source.startNextCluster()
 	refusal := target.tryRestore(&pb.RestoreClusterRequest{Source: &pb.RestoreSource{AllowStale: true}, TakeOver: true})
 	require.Contains(t, refusal.GetMessage(), "--allow-missing")
-	restore := target.completeRestore(&pb.RestoreSource{AllowStale: true, AllowMissing: true}, true)
+	restore := requireCall(target.scenario, func(gateway *node.Node, done func(*pb.Restore, *pb.Error)) {
+		selected := &pb.RestoreSource{Url: repositoryURL, AllowStale: true, AllowMissing: true}
+		gateway.Backups.RestoreCluster(&pb.RestoreClusterRequest{Source: selected, TakeOver: true}, done)
+	})
+	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
+	target.runFor(time.Second)
+	require.False(t, target.hasKeyInRestoreRecord(missing.Start))
 	require.Len(t, restore.StaleSpans, 1)
 	require.True(t, missing.Equal(restore.StaleSpans[0].Span.GetKeySpan()))
 	require.Zero(t, restore.StaleSpans[0].Timestamp)

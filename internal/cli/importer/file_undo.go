@@ -175,7 +175,13 @@ func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row
 	}
 	for index := findCoveringTarget(); index >= 0; index = findCoveringTarget() {
 		target := undo.pending[index].UndoTarget
-		err := undo.stopTarget(ctx, target, undo.isRelevant)
+		err := undo.repeatLastCheck(ctx, target)
+		if errors.Is(err, client.ErrPreconditionFailed) && len(undo.markedIDs) > 0 { // That code would say that nothing was changed.
+			return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error())
+		} else if err == nil {
+			undo.OnUndoChange()
+			err = undo.stopTarget(ctx, target, undo.isRelevant)
+		}
 		if err == nil {
 			_, err = undo.markTarget(ctx, target, false)
 		}

@@ -37,6 +37,8 @@ type Importer struct {
 	BytesPerSecond int64
 	// OnProgress is called after each batch, by one goroutine at a time.
 	OnProgress func(Progress)
+	// OnUndoChange is called before an undo stops a policy or marks a purge.
+	OnUndoChange func()
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
 	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.

@@ -100,6 +100,12 @@ func (undo *Undo) CheckMarks(ctx context.Context) (otherIDs []string, _ error) {
 	return slices.Compact(otherIDs), err
 }
 
+// repeatLastCheck is CheckTarget for the newest purge of target. A question or the rows of a file may have outdated the first check.
+func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarget) error {
+	_, err := importer.CheckTarget(ctx, &UndoTarget{Purges: target.Purges[max(len(target.Purges)-1, 0):], PolicyID: target.PolicyID})
+	return err
+}
+
 // holdHistory holds the hull of the purges from the oldest, or else from where all of it is readable. Other holds may keep older ones.
 func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted bool), _ error) {
 	hull := GetHull(undo.Target.ListSpans())
@@ -120,14 +126,16 @@ func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted b
 
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
 // is already undone. If the loads fail, the hold stays, so that a rerun still finds the rows.
-// It calls onFirstChange before it stops or marks anything.
-func (undo *Undo) Run(ctx context.Context, onFirstChange func()) (Progress, error) {
+func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	importer, target := undo.importer, undo.Target
+	if err := importer.repeatLastCheck(ctx, target); err != nil {
+		return Progress{}, err
+	}
 	releaseHold, err := undo.holdHistory(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
-	onFirstChange()
+	importer.OnUndoChange()
 	var undoneIDs map[string][]string
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
 	if err == nil {

@@ -16,6 +16,8 @@ type Backups interface {
 	SyncBackupState(done func(*pb.Error))
 	// WaitForMarks succeeds once the ledger, if there is one, has every mark that was stored before the call.
 	WaitForMarks(done func(*pb.Error))
+	// CheckLedger fails with PRECONDITION_FAILED if there is a ledger, and it takes no marks.
+	CheckLedger(done func(*pb.Error))
 	// GetRestoreTimestamp returns when a restore had added its last rows, or zero.
 	GetRestoreTimestamp() hlc.Timestamp
 }
@@ -26,6 +28,7 @@ type absentBackups struct{}
 func (absentBackups) GetBackupState() *BackupState         { return nil }
 func (absentBackups) SyncBackupState(done func(*pb.Error)) { done(nil) }
 func (absentBackups) WaitForMarks(done func(*pb.Error))    { done(nil) }
+func (absentBackups) CheckLedger(done func(*pb.Error))     { done(nil) }
 func (absentBackups) GetRestoreTimestamp() hlc.Timestamp   { return 0 }
 
 // SetBackups is called before the loop runs.

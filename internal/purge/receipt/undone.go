@@ -34,9 +34,15 @@ func (cache *undoneCache) addReceipt(receipt *shardpb.Receipt) {
 	cache.byteCount += receipt.SizeVT()
 }
 
-// CheckUndo is MarkUndone without the mark.
+// CheckUndo is MarkUndone without the mark. It also fails if the loads would wait in vain for the ledger to have that.
 func (service *Service) CheckUndo(purge *pb.Purge, policyID string, done func(undoneIDs []string, failure *pb.Error)) {
-	service.checkUndo(purge, policyID, func(undoneIDs []string, _ *pb.Precondition, failure *pb.Error) { done(undoneIDs, failure) })
+	service.checkUndo(purge, policyID, func(undoneIDs []string, _ *pb.Precondition, failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			service.backups.CheckLedger(func(failure *pb.Error) { done(undoneIDs, failure) })
+		}
+	})
 }
 
 // checkUndo also returns the precondition under which purge still replaces no other receipt, or nil if that does not matter.
