@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +33,15 @@ func (cluster *backupCluster) requireNoTakeOver(request *pb.RestoreClusterReques
 		changeRepository()
 		require.Contains(cluster.t, cluster.tryRestore(request).GetMessage(), expectedError)
 	} else {
+		cluster.store.InjectError = func(string) error { // Else the fence could precede the response.
+			if slices.ContainsFunc(cluster.machines, func(observed *machine) bool { return observed.node.Backups.IsRestoring() }) {
+				return errors.New("injected error")
+			}
+			return nil
+		}
 		require.Nil(cluster.t, cluster.tryRestore(request))
+		cluster.runFor(time.Second)
+		cluster.store.InjectError = nil
 		changeRepository()
 		restore := cluster.waitForRestore()
 		require.Equal(cluster.t, pb.RestoreState_RESTORE_STATE_CANCELLED, restore.State)
