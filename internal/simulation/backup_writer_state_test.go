@@ -104,3 +104,20 @@ func TestOnlyOneOfTwoPlannedTakeOversSucceeds(t *testing.T) {
 		}
 	}
 }
+
+// The successor's directory lacks the fence of its predecessor, and its shards have rows.
+func TestRecoveredRestoreDoesNotFenceTheClusterThatHasTakenOverFromIt(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySource(t)
+	source.waitForAllWrites()
+	target := startSevenMachineTarget(source)
+	var third *backupCluster
+	target.loseEndOfRestore(target.planTakeOver(true), pb.RestoreState_RESTORE_STATE_CLOSING, target.machines[:3], func() {
+		target.waitForAllWrites()
+		third = startLongHistoryCluster(t, 77, target.store.Files, target.world.GetWallTime())
+		third.completeRestore(nil, true)
+	})
+	require.Equal(t, third.firstClusterID, target.readWriterID())
+	require.Len(t, target.scanAllRows(), 2)
+	target.waitForBackupStatus(func(status *pb.BackupStatus) bool { return status.IsFenced })
+}

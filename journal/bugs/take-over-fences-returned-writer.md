@@ -16,7 +16,8 @@ A successor whose predecessor was fenced during the restore fences nobody. The c
 
 A change file that the writer adds between the last listing and the fence, without a segment, does not stop the take-over.
 
-**Test:** `TestTakeOverDoesNotFenceAWriterThatReturnsAfterThePlan`, `TestTakeOverDoesNotFenceAWriterThatAppendsJustBeforeTheFence` and `TestOnlyOneOfTwoPlannedTakeOversSucceeds`
+**Test:** `TestTakeOverDoesNotFenceAWriterThatReturnsAfterThePlan`, `TestTakeOverDoesNotFenceAWriterThatAppendsJustBeforeTheFence`, `TestOnlyOneOfTwoPlannedTakeOversSucceeds`
+and `TestRecoveredRestoreDoesNotFenceTheClusterThatHasTakenOverFromIt`
 in `internal/simulation`, and `TestTakeOverIsRefusedIfTheWriterReturnsDuringTheQuestion` in `internal/cli`.
 
 **Cost:** Two fields of the API, and one of the restore's record from cluster version 6. Below that, only the call checks the state. No further request to the repository.
