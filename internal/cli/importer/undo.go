@@ -136,8 +136,18 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 		return Progress{}, err
 	}
 	importer.OnUndoChange()
-	var undoneIDs map[string][]string
+	isPlanned, releaseLaterHold := map[string]bool{}, func(bool) {}
+	for _, purge := range target.Purges {
+		isPlanned[purge.Id] = true
+	}
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
+	if err == nil && slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return !isPlanned[purge.Id] }) {
+		var release func(bool) // The policy has purged since the plan, possibly outside the first hold.
+		if release, err = undo.holdHistory(ctx); err == nil {
+			releaseLaterHold = release
+		}
+	}
+	var undoneIDs map[string][]string
 	if err == nil {
 		undoneIDs, err = importer.markTarget(ctx, target, false)
 	}
@@ -145,7 +155,9 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	if err == nil {
 		progress, err = undo.loadRows(ctx, undoneIDs)
 	}
-	releaseHold(err != nil && !errors.Is(err, client.ErrPermissionDenied))
+	isInterrupted := err != nil && !errors.Is(err, client.ErrPermissionDenied)
+	releaseLaterHold(isInterrupted)
+	releaseHold(isInterrupted)
 	return progress, err
 }
 
