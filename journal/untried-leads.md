@@ -10,28 +10,35 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | One checked record had a count of 19 instead of 18. A load that the record did not observe probably explains it, but that is not proved. | `load/` |
 | A split by size inside a large held, purged span during a restore can leave a purged key as a bound. | `backup/` |
 | If a copy of a cluster appends to the repository first, the original is fenced for good. | `backup/` |
-| A failure between stopping a policy and marking its purges as undone leaves the policy stopped. | `cli/importer/undo.go` |
-| A recovery can give up a kept purge, if a log has no checkpoint. | `recovery/log_report.go` |
+| A recovery can give up a kept purge, if a log has no checkpoint. It errs towards a needless `given_up`. | `recovery/log_report.go` |
 | A merge's source is erased before a quorum of the target has a checkpoint, beside voters of 0.9.0. | `store/replaced_shards.go` |
 | With `allow_lost_deletes`, a delayed attempt of a load can store a row that was reported as deleted. | `load/` |
 | A default read can have a write that a get on its home shard, outside the read, briefly lacks. | `coordinator/suspended_read.go` |
-| `CheckRetentionChange` takes `HasPolicy` from one shard, so the reset of a half-applied policy with a bound in a lost shard may be refused. | `coordinator/retention.go` |
-| With `--erasure-deadline` just above `--history`, a long stop of all nodes can leave a gap in the backups. Seen in the simulation. | `store/scheduler/erasure.go` |
-| `recordKeptPurges` trusts the pending purges of discarded logs, and of a parent whose split has moved them. | `recovery/plan.go` |
-| Purges that counted as kept had rows in 4 of 28 recoveries from old disks without witnesses, and in none of 52 with them. Seen. | `recovery/` |
 | Old disks that have served can make `recover` skip its watch of the repository, and freeze the running cluster. | `recovery/backup.go` |
 | A split before a receipt's release can leave its name in the wrong shard. | `shard/` |
 | `--live --undo --allow-stale` does not check the stale spans' own times against rollbacks. With over 20 of them, it can mark purges whose rows do not return. | `backup/` |
 | Beside nodes of 0.9.0, `--live --undo` can restore too early a time, and mark the purge. Seen. | `backup/` |
-| The check for a running writer precedes the prompt of a take-over, so a writer that returns meanwhile is fenced. | `backup/` |
-| If a take-over with `--undo POLICY_ID` is lost before its first round of the ledger, the next restore has the rows and the running policy. | `backup/` |
 | A lossy recovery can revert `--receipt-retention`, lose the first `backup schedule`, and drop the ledger's seals. | `backup/successor.go` |
 | A change file that is damaged in place, or a lost file of a base, causes no new base. Only `backup verify` finds it. | `backup/` |
-| Retention can remove a channel's author entries before its messages in another shard, so the erasure of a person misses those. | `/docs/data-modelling.md` |
-| An interrupted `purge undo` exits with 3, although it may have marked its purges. Seen. | `cli/purge_undo.go` |
-| `purge wait --require-empty` does not check the keys that the receipt hides from its user. | `cli/purge.go` |
 | A hold's release during a merge restores an earlier watermark, which might return erased receipts to `committed`. | `merge/` |
-| One manual bound inside a purge outlived `erased`. Seen once. `NodeRecord.regressed_watermarks` can also hold a merged bound. | `merge/boundary.go` |
+| One manual bound inside a purge outlived `erased`. Seen once. | `merge/boundary.go` |
+| `Attachment.cleared` copies the lagging spans until the next expiry pass, so it can keep a merged bound for 10 minutes. | `backup/` |
+| The repository's record of a take-over has the bounds of stale spans until it expires, and a restored cluster keeps `source.span`. | `backup/` |
+| If a shard serves on old disks under a working directory and nobody runs `recover`, its lost purge becomes `erased`. The shard's log gaps could show that. | `purge/receipt` |
+| A backup file from an unreported step backwards can expire early, until its shard reaches the directory. | `backup/expirer.go` |
+| A retention search that spans a merge uses the clock steps from before it, without the source's logged offsets. | `purge/retention` |
+| A row that is written just after a suspension of most of its voters can expire early. | `purge/clockhistory` |
+| A replica that lagged while a logged clock offset existed, and then leads without the directory, may lack that step. | `purge/clockhistory` |
+| Without a schedule, a `backup create` that repeats faster than a base restarts it each time, so none may complete. | `backup/base_planner.go` |
+| An undo beside an unavailable shard counted its returned row as `superseded`. Seen twice; probably a repeated load. | `load/` |
+| A shard that was unavailable long before a `recover` stops `knownThrough`, so no healthy span would continue its change files. | `backup/successor.go` |
+| The receipts that the ledger withholds for an unavailable shard count towards the limit of `ListNewReceipts`, and could keep out later ones. | `backup/` |
+| With three old disks, a shard that was split off after the copies has none after `recover`, although its parent's replicas had its older rows. Seen four times. | `recovery/` |
+| After a recovery, live segments hold discarded logs and then their removal. Damage between the two could restore such a log. | `raftlog/` |
+| With TLS, `hold list` omits a hold that extends beyond the user's spans, so the erasure of a person misses the versions that only it keeps. | `/docs/data-modelling.md` |
+| A latest scan after `watch` from an explicit timestamp can be below that timestamp. The manual says to scan at it. | `feed/` |
+| Later writes are not ordered after a policy's timestamp, and `createSeal` does not wait for a feed's start. | `/clients/` |
+| A cutoff can equal the highest logged timestamp, so `import --exported-at now` could tie with a stored row. | `coordinator/cutoff.go` |
 
 ## Could crash, hang or break another promise
 
@@ -101,21 +108,29 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A prepared write whose home shard is lost for good blocks its keys in the intact shards for ever. `retention list` fails across that shard. | `coordinator/` |
 | Ten seconds after a shard loses its quorum, queued reads suspend a healthy shard once, for the documented 2 s. Seen three times. | `coordinator/suspension_queue.go` |
 | With 6 s of delay on a third of all uploads, one handover in 200 s still moved the directory, which restarts a base. Seen once. | `backup/write_monitor.go` |
-| `TestOccasionalSlowCallsOfAllNodesMoveNoLeadership` and `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused` fail on one and two of 20 other seeds. Seen. | `simulation/` |
 | With 50,000 range deletes over 6,000,000 rows and 4 ms for each read, a promotion took 10.5 s in release 0.10.0. Seen once. | `lsm/visibility_indexer.go` |
 | A take-over of a full repository cannot append its fence, so the restore stays closed. | `backup/` |
 | With two to four cut links and backups, loads stalled for up to 18 s, and undos for 24 s. Seen. | `backup/` |
 | `backup verify` ran for over 150 s at `--backup-rate 1KiB` after faults. Seen once. | `backup/` |
 | `shard split --timeout 5s` had not returned after 120 s, during merges, kills and pauses. Seen once. | `cli/` |
 | `export --resume` of a complete file does not release its hold. | `cli/export_hold.go` |
-| A new leader restarts the deadline of a retention pass, which can suppress `TidemarkRetentionOverdue`. | `purge/retention` |
 | A user with several spans in one shard gets no temporary job, so its import is refused once it outlasts `--history`. | `cli/importer/temporary_job.go` |
 | A suspension of the directory's voters, while other nodes run, delays all retention by its length. | `purge/clockhistory` |
 | The estimate of results counts 216 bytes for an active client that may have 12 KiB. | `shard/active_clients.go` |
 | A restore's budget is for one request. Concurrent live restores, its range deletes, and files of 32 MiB are outside `--memory`. | `backup/` |
 | An S3 server's 409 for a parallel conditional upload cancels the slow first attempt. | `backup/objectstore` |
-| `TestOutageOfTheWholeRepositoryRestrictsNoNode` failed on 4 of 25 other seeds, and `TestSparseScansMatchReferenceMap` misses its coverage on seeds 18 and 33. Seen. | `simulation/` |
+| `TestSparseScansMatchReferenceMap` misses its coverage on seeds 18 and 33. Seen. | `lsm/` |
 | The visibility index omits spans with over 1,024 hidden rows, or 64 further live ones, for each tombstone. | `lsm/` |
+| A `count` by a user with only `read` exits with 6 once it outlasts `--history`. Seen. | `cli/` |
+| Exports and undos exit with 3 if the node that creates their hold stops, and do not retry on another. Seen. | `cli/renewed_hold.go` |
+| Tenants can fill the 64 KiB of load jobs, which have no reserve. | `purge/hold/load_jobs.go` |
+| Placement ignores drained nodes, so a move after two drains can give one shard both. | `placement/` |
+| An ordered multi-get of 1,000 keys of 8 KiB sends about 16 MB of bounds in one message. | `coordinator/suspension_queue.go` |
+| A leader that cannot search raises `TidemarkRetentionOverdue` only a period after its election. | `purge/retention` |
+| Followers write no span that lags over 40 s, so after an outage the leadership can pass through each node that cannot upload. | `backup/change_writer.go` |
+| `TestUnavailableShardOfReceiptsDelaysNoBase` fails on one of ten other seeds: each new leader of the directory first waits 20 s. Seen. | `backup/ledger_writer.go` |
+| A live restore of an unavailable span prints nothing for 10 minutes. An outage after an undo's marks prints only `context deadline exceeded`. | `cli/` |
+| A lost shard's log without a checkpoint, or above the write buffer's size, is never rewritten, so it pins later segments. | `store/scheduler` |
 
 ## Remainders without a test
 
@@ -156,6 +171,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A base that needs a hold while a shard is unavailable; the fence of undo marks under TLS | `backup/`, `purge/` |
 | A resumed virtual machine whose peers are down; wrong clocks with one replica, two nodes or a take-over | `purge/clockhistory` |
 | The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
-| The 200,000 seeds and the full-size chaos scenarios have not run on releases 0.10.0 and 0.11.0. | `simulation/`, `chaos/` |
+| The 200,000 seeds and the full-size chaos scenarios have not run since release 0.9.0. | `simulation/`, `chaos/` |
 | The fix for a [repeated seal](bugs/seal-reserve-never-refunded.md) was only read by a second model. Steps of the clocks run only in the simulation. | `purge/`, `replica/` |
 | The conformance suite has no concurrent calls. The clients' own suites test bursts, queues and the start of feeds. | `/clients/conformance` |

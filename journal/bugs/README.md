@@ -25,7 +25,7 @@
 | [A tenant with many shards makes other tenants' exports fail](permits-per-shard-overload.md) | fixed |
 | [Point deletes of a few large rows free no space](point-delete-reclamation.md) | fixed |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
-| [Several endpoints that are cut off from their peers use up a Python call's timeout](python-isolated-endpoints.md) | open |
+| [Several endpoints that are cut off from their peers use up a Python call's timeout](python-isolated-endpoints.md) | fixed |
 | [During an upgrade from `128b67c`, `import` restores point-deleted rows](mixed-import-restores-deleted.md) | fixed |
 | [`import --overwrite` restores a point-deleted row if its key was written again](overwrite-restores-deleted.md) | fixed |
 | [The Python client reports a named purge as refused although its name keeps the cutoff](python-refusal-keeps-claim.md) | fixed |
@@ -406,7 +406,7 @@
 | [An expired stream returns to the catalog, and is then reported missing](expired-stream-reported-missing.md) | fixed |
 | [`import` refuses an export that has an origin before March 1973](export-of-early-origin-not-importable.md) | fixed |
 | [A finalization that fails halfway keeps some nodes from rolling back](failed-finalization-blocks-rollback.md) | open |
-| [Steady consumers of a backlog are evicted, and repeat the same rows](feed-eviction-livelock.md) | open |
+| [Steady consumers of a backlog are evicted, and repeat the same rows](feed-eviction-livelock.md) | fixed |
 | [An open feed stays silent after a restore at the same addresses](feed-hangs-after-restore.md) | fixed |
 | [A client's write commits below a timestamp that it has received from its feed](feed-timestamp-not-ordered.md) | fixed |
 | [Idle feeds take the memory of all calls](feeds-block-imports.md) | fixed |
@@ -598,7 +598,7 @@
 | [With a paused leader, an import took the shard's last write as the present](import-now-takes-old-time.md) | fixed |
 | [An import let a policy that it named remove the imported rows](import-policy-without-receipts-keeps-running.md) | fixed |
 | [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
-| [A policy removes rows early if they were written during a step backwards that the directory never learned of](unreported-clock-step-removes-young-rows.md) | open |
+| [A policy removes rows early if they were written during a step backwards that the directory never learned of](unreported-clock-step-removes-young-rows.md) | fixed |
 | [After a step forwards, a shorter `--keep` was refused although every base was recent](wall-time-ages-backup-bases.md) | fixed |
 | [`recover finish` did not compare the shards' policies if the cluster version was lost](finish-skips-policies-after-lost-version.md) | fixed |
 | [A restore could give a held tombstone the ID of another purge](held-tombstone-gets-other-id.md) | fixed |
@@ -612,7 +612,7 @@
 | [A long move delays the erasure of two shards](move-keeps-bound-marked.md) | fixed |
 | [The plan of a recovery keeps the shard bounds of its time](recovery-plan-keeps-bound.md) | open |
 | [An undo returned the messages of an erased person](erased-person-returns-with-undo.md) | partly fixed |
-| [A feed's catch-up on one often rewritten row takes quadratic time](feed-catch-up-quadratic.md) | open |
+| [A feed's catch-up on one often rewritten row takes quadratic time](feed-catch-up-quadratic.md) | fixed |
 | [A load into a held, restored shard returned the rows of a purge that it did not name](held-load-ignores-undone-purge.md) | fixed |
 | [A live undo without `--at` loaded rolled-back rows](live-undo-loads-rolled-back-rows.md) | fixed |
 | [A live undo did not wait for the change files if a base followed the purge](live-undo-skips-wait.md) | fixed |
@@ -624,8 +624,8 @@
 | [A successor applies an earlier, shorter `--keep`, and deletes the backups that the ledger's value protects](recovery-reverts-backup-keep.md) | fixed |
 | [After 16 s of unanswered uploads, the backups stay paused for another minute](stalled-retry-pauses-change-files.md) | fixed |
 | [After `recover`, a full repository never expires a file, so it stays full and keeps purged rows](successor-never-expires-full-repository.md) | fixed |
-| [A repository without its newest change file passes `backup verify`](verify-misses-newest-change-file.md) | partly fixed |
-| [The last replica of a lost shard keeps purges of other shards from becoming erased](lost-shard-replica-blocks-erasure.md) | open |
+| [A repository without its newest change file passes `backup verify`](verify-misses-newest-change-file.md) | fixed |
+| [The last replica of a lost shard keeps purges of other shards from becoming erased](lost-shard-replica-blocks-erasure.md) | partly fixed |
 | [Restored retention policies share one tombstone reserve](restored-policies-share-reserve.md) | open |
 | [One user's client IDs stop the new clients of all users](results-block-other-users.md) | fixed |
 | [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
@@ -640,14 +640,44 @@
 | [A write whose home shard is lost blocks the reads of intact shards for ever](lost-shard-blocks-intact-export.md) | open |
 | [A restore of a successor mixed in the writes that it had given up](restore-has-given-up-writes.md) | fixed |
 | [After a split and a restart, stored results block every purge](results-block-purges.md) | fixed |
-| [A shard that serves on old disks continues the change files of the writes that it has lost](rolled-back-shard-continues-change-files.md) | open |
+| [A shard that serves on old disks continues the change files of the writes that it has lost](rolled-back-shard-continues-change-files.md) | fixed |
 | [A stop of all nodes for longer than `--history` left a gap in the backups](stop-leaves-backup-gap.md) | fixed |
-| [The bounds of a released hold stay in the files for as long as receipts](released-hold-keeps-key.md) | open |
-| [Three nodes with an upload fault that the probe misses delay the backup by over 30 s](shared-upload-fault-exceeds-loss-bound.md) | open |
+| [The bounds of a released hold stay in the files for as long as receipts](released-hold-keeps-key.md) | fixed |
+| [Three nodes with an upload fault that the probe misses delay the backup by over 30 s](shared-upload-fault-exceeds-loss-bound.md) | fixed |
 | [Slow uploads on all nodes move the leaderships, and a base does not finish](slow-uploads-move-leaders.md) | fixed |
-| [A feed that cannot start stops other calls of an asyncio client](feed-start-blocks-client.md) | partly fixed |
+| [A feed that cannot start stops other calls of an asyncio client](feed-start-blocks-client.md) | fixed |
 | [An idle shard's index made another shard's historical scans slow](idle-shard-drops-history.md) | open |
 | [A promotion and a merge waited for the visibility index](promotion-waits-for-disk.md) | fixed |
 | [`retention remove` removed rows that no preview had shown](retention-outer-policy-changes.md) | fixed |
-| [A purge that a recovery has lost becomes `erased`, while its rows stay readable](lost-purge-reported-erased.md) | open |
-| [A shard that has no quorum for longer than `--history` leaves a gap in the backups](quorum-loss-leaves-backup-gap.md) | open |
+| [A purge that a recovery has lost becomes `erased`, while its rows stay readable](lost-purge-reported-erased.md) | fixed |
+| [A shard that has no quorum for longer than `--history` leaves a gap in the backups](quorum-loss-leaves-backup-gap.md) | fixed |
+| [The console's search omitted a purge behind a page of wider ones](console-search-hides-purge.md) | fixed |
+| [One span without a base prevented the restore of the cluster](dead-shard-blocks-cluster-restore.md) | fixed |
+| [A live undo waited for every shard](dead-shard-blocks-live-undo.md) | fixed |
+| [Unavailable shards kept the later keys from getting a base](dead-shards-starve-bases.md) | fixed |
+| [The erasure of one person left messages whose author entries were gone](erasure-misses-expiring-messages.md) | fixed |
+| [The erasure of one person skipped channels with Korean or emoji names](erasure-skips-korean-channels.md) | fixed |
+| [With a short `--every`, the last keys never got a base](frequent-bases-starve-last-keys.md) | fixed |
+| [A policy that a recovery had left in only some shards could not be set again if it began in a lost shard](half-applied-policy-cannot-be-set-again.md) | fixed |
+| [The nodes keep the bounds of a held span for as long as its backup](held-base-keeps-bound.md) | open |
+| [An interrupted `purge undo` exited with "not applied"](interrupted-undo-exits-unapplied.md) | fixed |
+| [A renewal without a duration shortened an import job](job-renewal-shortens-job.md) | fixed |
+| [An export of versions failed if its hold took longer than the history](late-hold-fails-export-of-versions.md) | fixed |
+| [A leader with refused files handed over too late, and slow calls moved healthy leaders](late-retry-exceeds-loss-bound.md) | fixed |
+| [A live undo of a policy could miss its last purges](live-undo-misses-last-purge.md) | fixed |
+| [A restore from a take-over that had undone a policy removed that policy's rows again](lost-take-over-resumes-undone-policy.md) | fixed |
+| [A change of leader silenced TidemarkRetentionOverdue while the deletes still failed](new-leader-hides-overdue-retention.md) | fixed |
+| [A receipt said "Newer rows: none" without checking its hidden keys](newer-rows-ignore-hidden-keys.md) | fixed |
+| [The undo of a policy did not hold the purges that committed after its plan](policy-undo-hold-misses-later-purge.md) | fixed |
+| [An unavailable shard of receipts stopped all bases, but not their expiry](receipts-outage-expires-all-bases.md) | fixed |
+| [A client's write can commit below the timestamp of a receipt or a failed precondition](received-commit-not-ordered.md) | fixed |
+| [After a recovery that leaves one shard without a copy, the successor records a new loss](recover-records-false-loss.md) | fixed |
+| [The record of a restored disk keeps a purged shard bound](regressed-watermarks-keep-bound.md) | fixed |
+| [A second attempt to migrate the counters kept the first one's totals](repeated-migration-keeps-old-totals.md) | fixed |
+| [A recovery counted a prepared purge as kept by a log that no longer decided it](replaced-log-keeps-purge-pending.md) | fixed |
+| [After a restart, the first change file waited for up to 8 s](restart-skips-first-change-round.md) | fixed |
+| [A scan after `watch` misses the writes that are in progress, and so does the feed](scan-after-watch-misses-write.md) | fixed |
+| [A restore with `--allow-stale` kept the bounds of its stale spans after their keys were erased](stale-restore-keeps-purged-key.md) | fixed |
+| [A take-over fenced a writer that had returned during its question](take-over-fences-returned-writer.md) | fixed |
+| [In TypeScript and asyncio, `getTimestamp` overtakes the start of an earlier feed](timestamp-overtakes-feed-start.md) | fixed |
+| [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
