@@ -138,13 +138,14 @@ func (feed *Feed) handleResponse(request *feedpb.PollRequest, response *feedpb.P
 			delete(feed.silenceTimes, feed.service.findShardStart(cursor.Start))
 		}
 	}
+	isRetry := feed.waitSequence != 0 && getLowestTimestamp(request.Cursors) <= feed.getLowestCursor()
 	switch {
 	case response.Error != nil:
 		feed.endWithFailure(response.Error)
-	case byteCount > 0 && !feed.admitChanges(byteCount): // The changes are read again.
+	case byteCount > 0 && !feed.admitChanges(byteCount, isRetry): // The changes are read again.
 		release := feed.holdCursors(request.Cursors...)
 		feed.pageBytes = 0
-		feed.waitForMemory(byteCount, func() {
+		feed.waitForMemory(byteCount, isRetry, func() {
 			release()
 			feed.isBehind = true
 			feed.addIdleCursors(request.Cursors...)

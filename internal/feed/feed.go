@@ -179,7 +179,7 @@ func (feed *Feed) Cancel() {
 	last := service.feeds[len(service.feeds)-1]
 	service.feeds[feed.index], last.index = last, feed.index
 	service.feeds = slices.Delete(service.feeds, len(service.feeds)-1, len(service.feeds))
-	feed.addBufferedBytes(-feed.bufferedBytes)
+	feed.releaseBytes(feed.bufferedBytes)
 	feed.hasEnded, feed.queue = true, nil
 }
 
@@ -260,7 +260,7 @@ func (feed *Feed) sendNextResponse() {
 		feed.isSending = false
 		if !feed.hasEnded {
 			feed.service.stats.SentBytes += uint64(byteCount)
-			feed.addBufferedBytes(-byteCount)
+			feed.releaseBytes(byteCount)
 			feed.addIdleCursors()
 		}
 	})

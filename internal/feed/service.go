@@ -61,9 +61,9 @@ type Service struct {
 	feeds   []*Feed
 	stats   Stats
 	// reservedBytes is what the unanswered polls may return beyond the smallest page.
-	reservedBytes    int
-	nextEvictionTime time.Duration
-	memoryWaiters    []memoryWaiter
+	reservedBytes             int
+	nextEvictionTime          time.Duration
+	recentClass, catchUpClass memoryClass
 	// lastSequence orders the starts of feeds, and those of their waits for memory.
 	lastSequence uint64
 	// leaderSearches has the callbacks that wait for the leader of the shard that starts at each key.
@@ -73,6 +73,7 @@ type Service struct {
 // New returns a service that answers its peers' polls. It schedules nothing while no feed runs.
 func New(options Options) *Service {
 	service := &Service{options: options, leaderSearches: map[string][]func(){}}
+	service.recentClass.limitBytes, service.catchUpClass.limitBytes = options.MaxBufferedBytes, options.MaxBufferedBytes*3/4
 	pollMethod.Handle(options.Endpoint, newPoller(&service.options).handlePoll)
 	options.Liveness.Subscribe(service.handlePeerEvent)
 	return service

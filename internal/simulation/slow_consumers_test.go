@@ -110,7 +110,7 @@ func TestStalledCatchUpsDelayNoFeedOfSmallRows(t *testing.T) {
 	backlog := startFeedBacklog(t, 8, 64<<10)
 	backlog.startConsumers(10, time.Second)
 	backlog.runFor(time.Second)
-	require.Greater(t, backlog.machines[0].node.Feeds.GetStats().BufferedBytes, backlogFeedBytes)
+	require.Greater(t, backlog.machines[0].node.Feeds.GetStats().BufferedBytes, backlogFeedBytes/2)
 	recorded := backlog.recordFeed(backlog.machines[0], "", watchAllKeys())
 	backlog.waitForFeed(recorded, backlog.servePut(backlog.machines[0], 0))
 	require.Len(t, recorded.changes, 1)
