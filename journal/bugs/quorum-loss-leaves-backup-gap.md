@@ -12,7 +12,7 @@ limited the threshold only in a new process, and only for the step delay. So a p
 
 **Fix:** A threshold that would pass the change files waits for them (`store/scheduler/backup_wait.go`). The wait counts the sweeps in which the shard has a leader, so neither an outage nor a pause uses it up.
 It ends after a minute, after `--history`, or after a quarter of the time until the deadline of the kept versions, whichever is first. The last limit does not apply if under 8 s remain, or under half the time between
-`--history` and the deadline: that deadline is lost anyway. The reproduction on real processes now restores all rows in 3 of 3 runs.
+`--history` and the deadline: that deadline is lost anyway. [The same must hold](backup-wait-misses-erasure-deadline.md) for the last version before the outage. The reproduction on real processes now restores all rows in 3 of 3 runs.
 
 A wait after each election would miss the pause, which needs none. In the first version only the leader counted. With a transfer every second and a failing repository, each
 replica then waited in turn, and erasure missed its deadline. Followers now count too.

@@ -15,13 +15,18 @@ type backupWait struct {
 	duration time.Duration
 	// nextSweepNumber follows the last sweep that has found the shard waiting, or is zero.
 	nextSweepNumber uint64
+	// availableTimestamp is the shard's last timestamp before any outage that has made the erasure of its oldest versions late.
+	availableTimestamp hlc.Timestamp
 }
 
 func (scheduler *Scheduler) measureBackupWait(local Shard, gcTime hlc.Timestamp) {
-	wait := &local.backupWait
+	wait, state := &local.backupWait, local.Replica.GetState()
+	if scheduler.Erasure.canMeetDeadline(max(state.GCThreshold, state.RequestedGCThreshold), state.HighestTimestamp) {
+		wait.availableTimestamp = state.HighestTimestamp
+	}
 	switch {
 	case scheduler.getBackupProgress(local) >= gcTime.Add(-scheduler.getShardHistory(local)):
-		*wait = backupWait{}
+		wait.duration, wait.nextSweepNumber = 0, 0
 	case local.Replica.HasLeader():
 		if wait.nextSweepNumber == local.previousSweepNumber+1 {
 			wait.duration += time.Duration(local.sweepNumber-local.previousSweepNumber) * SweepInterval
@@ -39,7 +44,7 @@ func (scheduler *Scheduler) limitThresholdByBackups(local Shard, threshold hlc.T
 	if threshold <= kept || state.GCThreshold == 0 {
 		return threshold
 	}
-	timeout := scheduler.Erasure.getMaxBackupWait(kept, scheduler.Clock.GetPhysicalTime().Add(-elapsed))
+	timeout := scheduler.Erasure.getMaxBackupWait(kept, local.backupWait.availableTimestamp, scheduler.Clock.GetPhysicalTime().Add(-elapsed))
 	if progress < current { // The changes are lost already, unless the node has yet to read the progress after an outage.
 		timeout = min(timeout, time.Duration(threshold-current)/4)
 	}
@@ -59,11 +64,24 @@ func (scheduler *Scheduler) getBackupProgress(local Shard) hlc.Timestamp {
 
 // getMaxBackupWait returns for how long from startTime a GC threshold may stay at threshold. That is at most the history, so it delays
 // no version that is deleted after startTime. Of the time until the deadline of the earlier ones it takes a quarter, like getMaxGCLag,
-// unless an outage has left too little to meet that deadline.
-func (schedule *ErasureSchedule) getMaxBackupWait(threshold, startTime hlc.Timestamp) time.Duration {
-	limit, deadline := min(maxBackupWait, schedule.GetHistory()), threshold.Add(schedule.GetHistory()+schedule.getWindow())
-	if deadline > startTime.Add(min(minErasureReserve, schedule.getWindow()/2)) {
-		return min(limit, time.Duration(deadline-startTime)/4)
+// unless an outage has left too little to meet the deadline of any version that was deleted through availableTimestamp.
+func (schedule *ErasureSchedule) getMaxBackupWait(threshold, availableTimestamp, startTime hlc.Timestamp) time.Duration {
+	limit := min(maxBackupWait, schedule.GetHistory())
+	if !schedule.canMeetDeadline(max(threshold, availableTimestamp), startTime) {
+		return limit
 	}
-	return limit
+	return min(limit, max(time.Duration(schedule.getDeadline(threshold))-time.Duration(startTime), schedule.getMinErasureTime())/4)
+}
+
+// canMeetDeadline reports whether an erasure that begins at startTime is in time for a version that was deleted at deleteTimestamp.
+func (schedule *ErasureSchedule) canMeetDeadline(deleteTimestamp, startTime hlc.Timestamp) bool {
+	return schedule.getDeadline(deleteTimestamp) > startTime.Add(schedule.getMinErasureTime())
+}
+
+func (schedule *ErasureSchedule) getDeadline(deleteTimestamp hlc.Timestamp) hlc.Timestamp {
+	return deleteTimestamp.Add(schedule.GetHistory() + schedule.getWindow())
+}
+
+func (schedule *ErasureSchedule) getMinErasureTime() time.Duration {
+	return min(minErasureReserve, schedule.getWindow()/2)
 }
