@@ -174,16 +174,17 @@ func (writer *changeWriter) hasNewLateShard(previous []*replica.Replica) bool {
 }
 
 // listWrittenShards returns the led shards, and the followed ones that have missed two rounds while a replica's node cannot write.
-// The next leaders may share that fault, and each would need some seconds to notice it.
+// The next leaders may share that fault, and each would need some seconds to notice it. The node's own failure counts even if no peer
+// can write, because only another attempt shows that it has ended.
 func (writer *changeWriter) listWrittenShards() []*replica.Replica {
-	lateTimestamp := writer.getFollowerCutoff()
+	lateTimestamp, hasOwnFailure := writer.getFollowerCutoff(), writer.getAttemptFailure() != nil
 	return slices.DeleteFunc(writer.Store.AppendReplicas(nil), func(local *replica.Replica) bool {
 		state := local.GetState()
 		if local.GetShardID().IsSystem() || state.IsFrozen() {
 			return true
 		}
 		return !local.IsLeader() && !(local.HasLeader() && local.Inspect().IsVerified && writer.getChangeProgress(state.Descriptor.GetKeySpan()) < lateTimestamp &&
-			slices.ContainsFunc(state.Descriptor.ListNodes(), writer.hasWriteFault))
+			(hasOwnFailure || slices.ContainsFunc(state.Descriptor.ListNodes(), writer.hasWriteFault)))
 	})
 }
 
@@ -239,7 +240,8 @@ func (writer *changeWriter) advanceShards(task *task, now hlc.Timestamp) {
 	})
 }
 
-// listWindows returns the unwritten changes of the written shards. The lagging ones begin below liveStart or the history, and only leaders write them.
+// listWindows returns the unwritten changes of the written shards. The lagging ones begin below liveStart or the history.
+// Only a leader gives up the changes below the history, because a follower may have missed its progress.
 func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lagging []shardWindow) {
 	followerCutoff := writer.getFollowerCutoff()
 	for _, local := range writer.listWrittenShards() {
@@ -263,7 +265,7 @@ func (writer *changeWriter) listWindows(liveStart, now hlc.Timestamp) (live, lag
 				switch {
 				case resolved <= next.After, !local.IsLeader() && next.After >= followerCutoff:
 				case next.After < max(liveStart, getHistoryStart(state)):
-					if local.IsLeader() {
+					if local.IsLeader() || !next.precedesHistory() {
 						lagging = append(lagging, next)
 					}
 				case last >= 0 && live[last].replica == local && bytes.Equal(live[last].Span.End, part.Start):

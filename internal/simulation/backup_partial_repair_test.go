@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // All nodes have noticed that their change files fail, and the span needs a catch-up, when one follower can write again.
@@ -39,7 +38,7 @@ func TestBackupResumesWhenOneFollowerCanWriteAgain(t *testing.T) {
 				highestLag = max(highestLag, source.getBackupLag(keyspan.Span{End: []byte{0}}))
 				source.runFor(20 * time.Millisecond)
 			}
-			assert.Less(knownbug.ExpectFailure(t, "repaired-node-stays-unused"), highestLag, maxBackupLag)
+			assert.Less(t, highestLag, maxBackupLag)
 			source.putKeys(2)
 			source.requireRestorableRows()
 		})

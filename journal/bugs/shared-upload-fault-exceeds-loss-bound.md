@@ -9,7 +9,7 @@ Those are simulated times multiplied by 20, by which the simulation divides the 
 
 **Cause:** A node learns of such a fault only from its own change files, which it wrote only while it led. So the leadership could pass through each affected node, and each took a round to notice.
 
-**Fix:** While the node of one of a shard's replicas cannot write, each verified follower writes the spans that have missed two rounds, unless they need a catch-up. One working replica then keeps the bound,
+**Fix:** While the node of one of a shard's replicas cannot write, each verified follower writes the spans that have missed two rounds ([at first](repaired-node-stays-unused.md) not those that needed a catch-up). One working replica then keeps the bound,
 whoever leads, and the affected followers notice their faults together. A directory's leader that keeps that role has no restriction in its heartbeats, so it sends its report to all nodes.
 A failed file is also [repeated sooner](late-retry-exceeds-loss-bound.md). That alone sufficed for four nodes that answer at once, but not for slow ones. The five processes now lose 3 and 4 s.
 
