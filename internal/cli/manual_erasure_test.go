@@ -105,3 +105,27 @@ tidemark purge undo mistake --yes
 list_keys | diff expected -
 wc -l <expected # prints 16`)
 }
+
+// Another tenant's export keeps the GC threshold of one of the tenant's shards below that of the other.
+func TestProcedureErasesAPersonFromAShardWithOlderHistory(t *testing.T) {
+	t.Parallel()
+	channels := []any{"general", "random"}
+	procedure, _, _ := strings.Cut(readErasureProcedure(t), "tidemark purge wait")
+	runProcedure(t, []string{"--history=5s", "--erasure-deadline=1h"}, listKeys+formatPosts(t, 12, channels, []any{"alice"})+`
+tidemark shard split --tuple 12,m
+printf '{"op": "put", "tuple": [13, "large"], "value": "%01000000d"}\n' 0 | tidemark batch -
+list_keys >expected`+formatPosts(t, 12, channels, []any{"bob"})+`
+mkfifo exported
+tidemark export --tuple 13 - >exported &
+exporter=$!
+exec 3<exported
+read -r header <&3
+tidemark delete-range --tuple 12,random --name mistake --yes
+later=$(tidemark delete-range --tuple 12,a --yes --output json | jq -r .commit_timestamp)
+while tidemark count --tuple 12,general --at "$later" >/dev/null; do sleep 0.5; done`+procedure+`
+tidemark purge undo mistake --yes
+cat <&3 >/dev/null
+wait $exporter
+list_keys | diff expected -
+wc -l <expected # prints 9`)
+}

@@ -1,0 +1,17 @@
+# The erasure of a person missed the versions of a shard with older history
+
+State: fixed
+
+**Found by:** a model tester of the fixes for the manual. No release has it.
+
+**How it showed:** Another tenant's export held one of a tenant's two shards. After the script had erased Bob, `purge undo` of a channel in that shard returned his rows, in four of four runs.
+GC thresholds that merely advance at different times did the same.
+
+**Cause:** The [rewritten script](erasure-misses-expiring-messages.md) exported the whole tenant, from the highest GC threshold of its shards. An undo needs only those of its own shards.
+
+**Fix:** The script divides the tenant at the bounds of shards and holds, and exports each part. That replaces its second pass over the holds.
+By reading, a shard that splits during the script, and whose parts then advance apart before their export, still has the gap.
+
+**Test:** `TestProcedureErasesAPersonFromAShardWithOlderHistory` in `internal/cli`.
+
+**Cost:** One export, with its hold, for each shard of the tenant. Not measured.
