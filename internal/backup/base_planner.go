@@ -89,10 +89,12 @@ func (planner *basePlanner) listReplicas(request *backuppb.WorkRequest) (nodes [
 	return nodes
 }
 
-// prepareAttempt gives request a new stream, and the current timestamp.
+// prepareAttempt gives request a new stream, and the current timestamp. A plan does not replace a request that is repeated at once,
+// so this also ends it at the first bound of a hold or shard that has appeared since. Its other keys stay due.
 func (planner *basePlanner) prepareAttempt(request *backuppb.WorkRequest) *backuppb.WorkRequest {
 	request = proto.CloneOf(request)
 	run, writer := request.WriteBase, planner.writer
+	run.Span = pb.NewSpan(planner.divideSpan(run.Span.GetKeySpan())[0])
 	run.StartTimestamp, run.EndTimestamp = min(uint64(planner.held.GetLowestIn(run.Span.GetKeySpan())), planner.timestamp), planner.timestamp
 	run.Stream = string(repository.MakeBaseStream(hlc.Timestamp(run.EndTimestamp), uint64(writer.ClusterID), writer.Random.Uint64()))
 	return request
@@ -136,6 +138,10 @@ func (planner *basePlanner) needsNewTimestamp() bool {
 // updatePlan replaces the requests that are not in progress. hasChanged says that the catalog or the holds have.
 func (planner *basePlanner) updatePlan(hasChanged bool) error {
 	writer, status := planner.writer, planner.writer.target.Status
+	// A successor's clocks may be below its start, to which its first status raises requested_timestamp.
+	if len(writer.listPlansSince(status.Repository.WriterClusterId)) > 0 {
+		return nil
+	}
 	now, isUnreadable := writer.Loop.GetMonotonicTime(), planner.needsNewTimestamp()
 	isAwaited := status.BaseTimestamp < status.RequestedTimestamp && (hasChanged || planner.plannedRequest != status.RequestedTimestamp)
 	latest := uint64(writer.collector.lastSurveyed)
@@ -198,7 +204,7 @@ func (planner *basePlanner) getBaseAge(every time.Duration) time.Duration {
 	return max(every-writer.getLiveMargin()-idleRoundCount*writer.Tuning.LedgerInterval-every/queueDivisor, every/4)
 }
 
-// listRequests returns one request for each shard's part of each due span that has the same holds.
+// listRequests returns one request for each part of each due span.
 func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 	var started []keyspan.Span
 	for _, run := range planner.listUnpublishedRuns() {
@@ -206,14 +212,22 @@ func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 	}
 	writer := planner.writer
 	for _, span := range subtractSpans(planner.survey.dueSpans, keyspan.Merge(started)) {
-		for _, region := range divideByHolds(span, planner.held) {
-			for _, segment := range writer.Routes.GetSegments(region.Span) {
-				run := &backuppb.Run{Span: pb.NewSpan(region.Intersect(segment.Span))}
-				requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
-			}
+		for _, part := range planner.divideSpan(span) {
+			run := &backuppb.Run{Span: pb.NewSpan(part)}
+			requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
 		}
 	}
 	return requests
+}
+
+// divideSpan returns the parts of span whose keys have the same shard and the same holds, in key order.
+func (planner *basePlanner) divideSpan(span keyspan.Span) (parts []keyspan.Span) {
+	for _, region := range divideByHolds(span, planner.held) {
+		for _, segment := range planner.writer.Routes.GetSegments(region.Span) {
+			parts = append(parts, region.Intersect(segment.Span))
+		}
+	}
+	return parts
 }
 
 func (planner *basePlanner) describeCoverage(attachment *backuppb.Attachment) {

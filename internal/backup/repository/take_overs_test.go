@@ -126,3 +126,15 @@ func TestStaleRestoreGivesHealthySpansOneTimeAndKeepsItsPlan(t *testing.T) {
 	require.Nil(t, failure)
 	require.Equal(t, fmt.Sprint(plan.StaleSpans), fmt.Sprint(repeated.StaleSpans))
 }
+
+// Release 0.11.0 could write such a base right after a recovery.
+func TestBaseBelowTheStartOfItsWriterIsIgnored(t *testing.T) {
+	writer := newTestWriter(t)
+	writer.writeBase(allKeys, 10, makePut("a", 5))
+	writer.writeChanges(allKeys, []hlc.Timestamp{10, minute}, makePut("a", 20))
+	writer.recordTakeOver(minute, nil)
+	expected := ComputeCoverage(writer.loadCatalog(), allKeys).Periods
+	writer.writeBase(allKeys, 15, makePut("a", 5))
+	require.Equal(t, fmt.Sprint(expected), fmt.Sprint(ComputeCoverage(writer.loadCatalog(), allKeys).Periods))
+	require.Equal(t, "a@20", writer.describeDefault(true))
+}
