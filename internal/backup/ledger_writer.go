@@ -137,7 +137,8 @@ func hasOnlySummary(segment *backuppb.Segment) bool {
 	return segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT()
 }
 
-// appendWithRetry repeats a failed append if probes succeed soon afterwards. Loading the ledger first would delay the evidence for a handover.
+// appendWithRetry repeats a failed append when a peer's probe succeeds soon afterwards, and when this node's does.
+// Loading the ledger first would delay the evidence for a handover.
 func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 	sequence, attempts := writer.ledger.State.Sequence, &writer.writeMonitor.attempts[ledgerWrite]
 	tryAppend := func() error {
@@ -152,9 +153,10 @@ func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 	for err != nil && attempts.err != nil && writer.hasAppended && writer.ledger.State.Sequence == sequence &&
 		writer.Directory.IsLeader() && writer.attachment.GetId() == writer.target.Id && writer.Loop.GetMonotonicTime() < endTime {
 		if attempts.needsRetry() {
-			return tryAppend()
+			err = tryAppend()
+		} else {
+			writer.sleep(writer.getPollInterval())
 		}
-		writer.sleep(writer.getPollInterval())
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 func setBackupLatency(latency time.Duration, machines ...*machine) {
@@ -52,4 +53,23 @@ func TestSlowProbeAfterAnOutageRestrictsNoNode(t *testing.T) {
 		source.runFor(10 * time.Millisecond)
 		require.True(t, slow.node.Liveness.CanLead(slow.id))
 	}
+}
+
+// The peers' probes finish first, so the first repetition of the append precedes the node's own probe and proves no fault.
+func TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger(t *testing.T) {
+	const roundInterval = 400 * time.Millisecond
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	stores := source.restartWithSeparateStores()
+	leader := source.findLeadingMachine(identity.DirectoryShardID)
+	setBackupLatency(time.Millisecond, source.machines...)
+	setBackupLatency(20*time.Millisecond, leader)
+	source.runFor(time.Second)
+	isRefused := false
+	stores[leader].refusesWrite = func(name string) bool {
+		isRefused = isRefused || strings.Contains(name, "segments/")
+		return strings.Contains(name, "segments/")
+	}
+	stores[leader].hidesDirectory = func(string) bool { return isRefused } // No load succeeds, as during a slow call.
+	require.True(t, source.runUntil(func() bool { return isRefused }, time.Second))
+	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, roundInterval))
 }
