@@ -107,8 +107,10 @@ func (writer *ledgerWriter) runRound() error {
 	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog, segment.Expiries...)
 	isIdle := hasOnlySummary(segment) && listing == nil &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
-	now := writer.Loop.GetMonotonicTime()
-	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {
+	now, idleDuration := writer.Loop.GetMonotonicTime(), idleRoundCount*writer.Tuning.LedgerInterval
+	// The segment that follows a slow call has the survey from before it.
+	isOutdated := segment.Summary.LedgerTimestamp >= previous.LedgerTimestamp+uint64(idleDuration)
+	if !isIdle || !writer.hasAppended || isOutdated || now-writer.appendTime >= idleDuration {
 		if err := writer.reserveAppend(segment.Summary); err != nil {
 			writer.hasFailed = true
 			return err

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func setBackupLatency(latency time.Duration, machines ...*machine) {
@@ -72,4 +74,44 @@ func TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger(t *testing.T) {
 	stores[leader].hidesDirectory = func(string) bool { return isRefused } // No load succeeds, as during a slow call.
 	require.True(t, source.runUntil(func() bool { return isRefused }, time.Second))
 	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, roundInterval))
+}
+
+// The segment after a call of 10 s has the survey from before it, so no idle period may follow.
+func TestLedgerCatchesUpAfterASlowCall(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	leader := source.findLeadingMachine(identity.DirectoryShardID)
+	setBackupLatency(time.Millisecond, source.machines...)
+	for range 5 {
+		source.runFor(1100 * time.Millisecond)
+		setBackupLatency(500*time.Millisecond, leader)
+		source.runFor(300 * time.Millisecond)
+		setBackupLatency(time.Millisecond, leader)
+		source.runFor(700 * time.Millisecond)
+		for range 20 {
+			require.Less(t, source.getLedgerLag(), maxBackupLag*2/3)
+			source.runFor(50 * time.Millisecond)
+		}
+	}
+}
+
+// The successor's first two calls stand for 9 s each.
+func TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover(t *testing.T) {
+	source := startScheduledSource(t, time.Minute, 0, 0)
+	stores := source.restartWithSeparateStores()
+	leader := source.findLeadingMachine(identity.DirectoryShardID)
+	setBackupLatency(time.Millisecond, source.machines...)
+	source.runFor(time.Second)
+	stores[leader].refusesWrite = func(name string) bool { return strings.Contains(name, "segments/") }
+	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, time.Second))
+	setBackupLatency(450*time.Millisecond, source.machines...)
+	var highestLag time.Duration
+	for index := range 40 {
+		if index == 17 {
+			setBackupLatency(time.Millisecond, source.machines...)
+		}
+		source.runFor(50 * time.Millisecond)
+		highestLag = max(highestLag, source.getLedgerLag())
+	}
+	require.Less(t, source.getLedgerLag(), maxBackupLag)
+	assert.Less(knownbug.ExpectFailure(t, "slow-calls-delay-ledger"), highestLag, maxBackupLag)
 }
