@@ -105,7 +105,9 @@ func (writer *ledgerWriter) runRound() error {
 		writer.addExpiries(segment, listing)
 	}
 	segment.Summary.ChangeSequenceSum = sumChangeSequences(writer.ledger.State.Catalog, segment.Expiries...)
-	isIdle := hasOnlySummary(segment) && listing == nil &&
+	// Only an append shows that the ledger can take the marks that follow a sync.
+	isSyncing := markError == nil && writer.target.RequestedSyncCount > max(writer.finishedSyncCount, writer.target.FinishedSyncCount)
+	isIdle := hasOnlySummary(segment) && listing == nil && !isSyncing &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now, idleDuration := writer.Loop.GetMonotonicTime(), idleRoundCount*writer.Tuning.LedgerInterval
 	// The segment that follows a slow call has the survey from before it.
