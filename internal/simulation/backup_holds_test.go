@@ -45,6 +45,9 @@ func TestHoldWithAFutureTimestampIsRefused(t *testing.T) {
 
 func TestBaseFinishesAlthoughATenantTakesTheNamesOfItsHolds(t *testing.T) {
 	source := startSourceWithSlowBases(t)
+	for index := range byte(10) { // With fewer rows, the base can finish before a GC threshold advances.
+		source.commitWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{{Key: append(makeKey(0), index), Value: source.drawValue()}}})
+	}
 	name := "tidemark-backup"
 	for range 2 {
 		require.Nil(t, source.tryHold(&pb.CreateHoldRequest{Name: name, Span: pb.NewSpan(keyspan.FromKey([]byte("~"))), DurationSeconds: 3600}))
