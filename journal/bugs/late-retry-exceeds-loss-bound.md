@@ -16,8 +16,7 @@ State: fixed
 
 Requiring a second failure without repeating the append made a slow node hand over 5 s later, which broke the bound on most seeds.
 
-**What is left:** In the simulation, one call in a hundred takes up to 10 s. If such calls hit the ledger's writer during a handover, or twice in a row, the ledger still lags over 30 s:
-the first test fails on 1 of 41 seeds for that reason. No limit holds for every latency of the repository. The other two tests pass on 41 and 151 seeds.
+The last two tests pass on 41 and 151 seeds. The first test's remaining failures are [another bug](slow-calls-delay-ledger.md).
 
 **Test:** `TestRefusedFileIsRepeatedBeforeTheNextRound` and `TestSlowProbeAfterAnOutageRestrictsNoNode` in `internal/simulation`.
 
