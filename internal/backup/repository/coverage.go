@@ -95,7 +95,7 @@ func (region *Region) addRuns(runs []*backuppb.Run, terms terms) {
 			region.addRecoveredPeriod(term, terms)
 		}
 		for _, base := range bases {
-			if Stream(base.Stream).GetWriterID() == term.writerID {
+			if Stream(base.Stream).GetWriterID() == term.writerID && base.EndTimestamp > term.start {
 				region.addPeriod(Period{Base: base, StartTimestamp: base.EndTimestamp}, term)
 			}
 		}
