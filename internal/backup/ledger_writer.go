@@ -109,8 +109,10 @@ func (writer *ledgerWriter) runRound() error {
 	isSyncing := markError == nil && writer.target.RequestedSyncCount > max(writer.finishedSyncCount, writer.target.FinishedSyncCount)
 	isIdle := hasOnlySummary(segment) && listing == nil && !isSyncing &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
-	now := writer.Loop.GetMonotonicTime()
-	if !isIdle || !writer.hasAppended || now-writer.appendTime >= idleRoundCount*writer.Tuning.LedgerInterval {
+	now, idleDuration := writer.Loop.GetMonotonicTime(), idleRoundCount*writer.Tuning.LedgerInterval
+	// The segment that follows a slow call has the survey from before it.
+	isOutdated := segment.Summary.LedgerTimestamp >= previous.LedgerTimestamp+uint64(idleDuration)
+	if !isIdle || !writer.hasAppended || isOutdated || now-writer.appendTime >= idleDuration {
 		if err := writer.reserveAppend(segment.Summary); err != nil {
 			writer.hasFailed = true
 			return err
@@ -139,7 +141,8 @@ func hasOnlySummary(segment *backuppb.Segment) bool {
 	return segment.SizeVT() == (&backuppb.Segment{Summary: segment.Summary}).SizeVT()
 }
 
-// appendWithRetry repeats a failed append if probes succeed soon afterwards. Loading the ledger first would delay the evidence for a handover.
+// appendWithRetry repeats a failed append when a peer's probe succeeds soon afterwards, and when this node's does.
+// Loading the ledger first would delay the evidence for a handover.
 func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 	sequence, attempts := writer.ledger.State.Sequence, &writer.writeMonitor.attempts[ledgerWrite]
 	tryAppend := func() error {
@@ -154,9 +157,10 @@ func (writer *ledgerWriter) appendWithRetry(segment *backuppb.Segment) error {
 	for err != nil && attempts.err != nil && writer.hasAppended && writer.ledger.State.Sequence == sequence &&
 		writer.Directory.IsLeader() && writer.attachment.GetId() == writer.target.Id && writer.Loop.GetMonotonicTime() < endTime {
 		if attempts.needsRetry() {
-			return tryAppend()
+			err = tryAppend()
+		} else {
+			writer.sleep(writer.getPollInterval())
 		}
-		writer.sleep(writer.getPollInterval())
 	}
 	return err
 }
