@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
@@ -29,25 +27,6 @@ func TestNodeStartsAfterRootHasFilledTheReservedBlocks(t *testing.T) {
 	if err := tryRestart(48 << 20); !assert.NoError(knownbug.ExpectFailure(t, "ballast-lost-to-reserved-blocks"), err) {
 		require.ErrorIs(t, err, syscall.ENOSPC)
 	}
-}
-
-func TestRestartsOnAFullDiskUseNoSpaceForGood(t *testing.T) {
-	cluster := startFullCluster(t, listAllNodes)
-	require.NotNil(t, cluster.writeUntilRefused(1000, func(key string) *pb.Request { return cluster.makeRangeDelete(keyspan.FromKey([]byte(key))) }))
-	node := cluster.listFollowers()[0]
-	measureSpaceAfterRestarts := func(restartCount int) uint64 {
-		for range restartCount {
-			node.kill()
-			cluster.startNode(node)
-			cluster.world.RunFor(5 * time.Second)
-		}
-		usage, err := node.fileSystem.GetDiskUsage("/data")
-		require.NoError(t, err)
-		return usage.AvailableBytes + usage.BallastBytes
-	}
-	initialBytes := measureSpaceAfterRestarts(0)
-	laterBytes := measureSpaceAfterRestarts(2)
-	assert.GreaterOrEqual(knownbug.ExpectFailure(t, "restarts-exhaust-ballast"), measureSpaceAfterRestarts(20), laterBytes-(initialBytes-laterBytes))
 }
 
 func TestPurgeFreesADiskThatOneShardNearlyFills(t *testing.T) {

@@ -90,9 +90,10 @@ func (scheduler *Scheduler) limitLogOnFullDisk() int64 {
 		scheduler.writtenBytesAtSeal = 0
 		return scheduler.LogBytes
 	}
-	usage, stats, logBytes := scheduler.Disk.GetUsage(), scheduler.log.GetStats(), scheduler.log.GetBytes()
-	stepBytes := min(scheduler.Disk.GetLogReserve(usage), usage.AvailableBytes) / 16
+	stepBytes, stats, logBytes := scheduler.getLogStepBytes(), scheduler.log.GetStats(), scheduler.log.GetBytes()
 	switch growthBytes := stats.WrittenBytes - min(scheduler.writtenBytesAtSeal, stats.WrittenBytes); {
+	case growthBytes <= stepBytes && scheduler.hasRestartGrowth():
+		return (logBytes + 1) / 2
 	case growthBytes <= stepBytes:
 		return scheduler.LogBytes
 	case stats.SegmentCount == 1 || scheduler.writtenBytesAtSeal == 0:
@@ -103,6 +104,32 @@ func (scheduler *Scheduler) limitLogOnFullDisk() int64 {
 		return (logBytes + 1) / 2
 	}
 	return 0
+}
+
+// getLogStepBytes returns the step of limitLogOnFullDisk.
+func (scheduler *Scheduler) getLogStepBytes() uint64 {
+	usage := scheduler.Disk.GetUsage()
+	return min(scheduler.Disk.GetLogReserve(usage), usage.AvailableBytes) / 16
+}
+
+// hasRestartGrowth reports whether the disk is full, and earlier runs have added more than a step to the log. WrittenBytes omits them.
+func (scheduler *Scheduler) hasRestartGrowth() bool {
+	return scheduler.Disk.RefusesPointDeletes() && uint64(scheduler.log.GetRestartBytes()) > scheduler.getLogStepBytes()
+}
+
+// canRewriteAfterRestarts reports whether hasRestartGrowth holds, and the uncommitted entries of pins fit in one step.
+func (scheduler *Scheduler) canRewriteAfterRestarts(pins []raftlog.Pin) bool {
+	if !scheduler.hasRestartGrowth() || scheduler.Replicas.HasKeptFiles() {
+		return false
+	}
+	byteCount := 0
+	for _, pin := range pins {
+		if pinning := scheduler.Replicas.FindRunningReplica(pin.Key.ShardID); pinning != nil {
+			group := pinning.GetLogGroup()
+			byteCount += group.GetEntryBytes(pinning.GetCommitIndex()+1, group.GetLastIndex()+1)
+		}
+	}
+	return uint64(byteCount) <= scheduler.getLogStepBytes()
 }
 
 // makeWatermarkLookup returns the watermarks with which the entries of group are rewritten. An entry with only keys of LostSpans
@@ -129,6 +156,7 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 	// A rewritten value keeps the log old, so the age of its new segment separates two rewrites for erasure.
 	// Logs that continue no checkpoint and nodes with kept files get none: an absent segment or manifest that returns must still join the log.
 	isErasureDue := isOld && scheduler.log.GetPinnedSegmentAge() >= scheduler.Erasure.GetSlack() && !scheduler.Replicas.HasKeptFiles()
+	isRestartRewriteDue := scheduler.canRewriteAfterRestarts(pins)
 	rewriteGroup := func(group *raftlog.Group) {
 		group.Rewrite(scheduler.makeWatermarkLookup(group))
 		scheduler.nextRewriteBytes = max(scheduler.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
@@ -179,7 +207,7 @@ func (scheduler *Scheduler) releasePins(pins []raftlog.Pin, logBytes int64, wait
 				if !pinning.IsCheckpointing() && (isUrgent || scheduler.reserveCheckpointSlot(now)) {
 					pinning.RequestCheckpoint()
 				}
-			} else if (mayRewrite || isErasureDue) && checkpointIndex == commitIndex {
+			} else if (mayRewrite || isErasureDue || isRestartRewriteDue) && checkpointIndex == commitIndex {
 				// A shard without a quorum would otherwise keep this segment and all later ones, with the entries of other shards.
 				group.CommitAndTruncate(checkpointIndex)
 				rewriteGroup(group)

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// requireBoundedRestarts restarts nodes together, more often than fullDiskFreeBytes has space for segments.
+func (cluster *testCluster) requireBoundedRestarts(nodes []*testNode, stopNode func(*testNode)) {
+	restartNodes := func(restartCount int) (availableBytes uint64) {
+		for range restartCount {
+			for _, node := range nodes {
+				stopNode(node)
+			}
+			for _, node := range nodes {
+				cluster.startNode(node)
+			}
+			cluster.world.RunFor(5 * time.Second)
+		}
+		usage, err := nodes[0].fileSystem.GetDiskUsage("/data")
+		require.NoError(cluster.t, err)
+		return usage.AvailableBytes + usage.BallastBytes
+	}
+	initialBytes := restartNodes(0)
+	require.GreaterOrEqual(cluster.t, restartNodes(22), initialBytes-fullDiskFreeBytes/8)
+	require.GreaterOrEqual(cluster.t, restartNodes(130), initialBytes-fullDiskFreeBytes/8)
+}
+
+func TestRestartsOnAFullDiskUseNoSpaceForGood(t *testing.T) {
+	for nodeName, selectNodes := range map[string]func(*testCluster) []*testNode{"one follower": listOneFollower, "all nodes": listAllNodes} {
+		for stopName, stopNode := range map[string]func(*testNode){"kill": (*testNode).kill, "power loss": (*testNode).cutPower} {
+			t.Run(nodeName+"/"+stopName, func(t *testing.T) {
+				cluster := startFullCluster(t, listAllNodes)
+				require.NotNil(t, cluster.writeUntilRefused(1000, func(key string) *pb.Request {
+					return cluster.makeRangeDelete(keyspan.FromKey([]byte(key)))
+				}))
+				cluster.requireBoundedRestarts(selectNodes(cluster), stopNode)
+				require.Equal(t, "value", cluster.get("key"))
+			})
+		}
+	}
+}
+
+// No checkpoint can cover the last entry, so it would keep its segment and all later ones.
+func TestRestartsWithoutAQuorumKeepSpaceAndUncommittedEntries(t *testing.T) {
+	cluster := startFullCluster(t, func(cluster *testCluster) []*testNode { return nil })
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	for _, node := range followers {
+		node.kill()
+	}
+	require.Nil(t, cluster.sendRequest(leader, cluster.makePut("uncommitted", "value"), 100*time.Millisecond))
+	getLastIndex := func() uint64 { return leader.store.shardsByID[testShardID].replica.GetLogGroup().GetLastIndex() }
+	lastIndex := getLastIndex()
+	require.Greater(t, lastIndex, leader.store.shardsByID[testShardID].replica.GetCommitIndex())
+	cluster.fillDisk(leader, fullDiskFreeBytes)
+	cluster.world.RunFor(time.Second)
+
+	cluster.requireBoundedRestarts([]*testNode{leader}, (*testNode).kill)
+	require.Equal(t, lastIndex, getLastIndex())
+	for _, node := range followers[:2] { // Only the longest log can win among these three.
+		cluster.startNode(node)
+	}
+	require.Equal(t, "value", cluster.get("key"))
+	require.Equal(t, "value", cluster.get("uncommitted"))
+}
