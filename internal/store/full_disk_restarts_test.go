@@ -68,3 +68,22 @@ func TestRestartsWithoutAQuorumKeepSpaceAndUncommittedEntries(t *testing.T) {
 	require.Equal(t, "value", cluster.get("key"))
 	require.Equal(t, "value", cluster.get("uncommitted"))
 }
+
+// The log keeps the value, and so every later segment, until a flush that needs part of the log's reservation.
+func TestRestartsFlushIntoTheLogReservation(t *testing.T) {
+	const freeBytes = 1 << 20
+	cluster := startFullCluster(t, func(*testCluster) []*testNode { return nil })
+	value := makeIncompressibleValue(freeBytes / 3)
+	written, node := cluster.put("large", value), cluster.listFollowers()[0]
+	cluster.world.RunFor(time.Second)
+	cluster.fillDisk(node, freeBytes)
+	cluster.world.RunFor(time.Second)
+	require.Less(t, node.getFileBytes(".table"), len(value))
+	for range 60 {
+		node.kill()
+		cluster.startNode(node)
+		cluster.world.RunFor(5 * time.Second)
+	}
+	require.Less(t, node.getFileBytes(".log"), freeBytes/8)
+	cluster.requireValueOnReplica(node, "large", written, value)
+}

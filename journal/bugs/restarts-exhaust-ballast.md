@@ -1,15 +1,34 @@
 # Each restart on a full disk uses ballast for good
 
-State: open
+State: fixed
 
 **Found by:** a model tester of earlier leads.
 
 **How it showed:** On volumes that another program had filled, with about 1 MiB of ballast left after purges, a node failed to open its log after 23
 to 29 restarts.
 
-**Cause:** Each start creates a log segment and logs entries, and older segments are not reclaimed while the disk is full. This is inferred from the
-segment numbers, and was not traced.
+**Cause:** Each start adds about 64 KiB to the log, and three things kept it there:
 
-**Fix:** None was tried. A start on a full disk could continue its last segment.
+1. `limitLogOnFullDisk` truncates after a step of writes, but counted only those since the last start.
+2. Without a quorum, an uncommitted entry kept its segment, and segments retire in order.
+3. Purges continue down to half of the log's reservation, but a large flush stopped at three quarters. So the records of the last purges, up to 1 MiB, could not be
+   flushed, and kept the oldest segment. That needed no restart.
 
-**Test:** The expected failure `TestRestartsOnAFullDiskUseNoSpaceForGood` in `internal/store`.
+**Fix:** The short segments of earlier runs count as growth. Once they exceed a step, uncommitted entries of up to one step are rewritten. While the full disk calls for a
+truncation, write buffers no larger than the log's reservation may be flushed down to the part kept for a start, if the tables share the log's volume. No format or write order changes.
+
+**Failed attempts,** on three processes with 60 restarts:
+
+| Attempt | Result |
+|---|---|
+| Only the first change | A node failed after 13 restarts. It sufficed with purges a twentieth as large, where the old code failed after 36. |
+| Also refuse purges once twice the log's growth could not be flushed | 2 of 3 runs passed, with 6 or 7 purges instead of 15. `TestRangeDeleteIsAppliedAlthoughFullBuffersCannotBeFlushed` failed. |
+| Let every flush use seven eighths of the reservation | 3 of 3 runs passed, but the same test failed. |
+| Let small buffers do so only after restarts | At least 4 of 5 runs failed, after 15 to 25 restarts. The flush was probably too large by then. |
+
+**Limit:** The log still grows while the entries of its oldest segment can be neither flushed nor rewritten: with write buffers above the log's reservation that do not fit,
+or with more than a step of uncommitted entries and no quorum. Both follow from the code, and were not reproduced.
+
+**Cost:** A node that restarts on a full disk truncates sooner, so a replica that is down meanwhile may need a snapshot. During such a flush the node may refuse range deletes.
+
+**Test:** `TestRestartsOnAFullDiskUseNoSpaceForGood`, `TestRestartsWithoutAQuorumKeepSpaceAndUncommittedEntries` and `TestRestartsFlushIntoTheLogReservation` in `internal/store`.

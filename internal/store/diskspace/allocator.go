@@ -21,11 +21,13 @@ type Allocator struct {
 	Policy
 	fileSystem env.FS
 	// The first of directories on each volume holds its ballast.
-	directories    []string
-	tableDirectory string
-	getBufferBytes func() int64
-	tableBytes     atomic.Int64
-	last           Measurement
+	directories                  []string
+	tableDirectory, logDirectory string
+	getBufferBytes               func() int64
+	tableBytes                   atomic.Int64
+	last                         Measurement
+	// isLogPinned holds the argument of SetLogPinned.
+	isLogPinned atomic.Bool
 
 	// ballastMutex is held while a ballast changes, and until the write that it was released for has ended.
 	ballastMutex sync.Mutex
@@ -45,19 +47,19 @@ type Measurement struct {
 
 // NewAllocator does no I/O. getBufferBytes returns the size of the write buffers, and must be safe for concurrent use.
 func NewAllocator(policy Policy, fileSystem env.FS, dataDirectory string, getBufferBytes func() int64) *Allocator {
-	tableDirectory := filepath.Join(dataDirectory, volume.TableDirectoryName)
+	tableDirectory, logDirectory := filepath.Join(dataDirectory, volume.TableDirectoryName), filepath.Join(dataDirectory, volume.LogDirectoryName)
 	return &Allocator{
 		Policy: policy, fileSystem: fileSystem, tableDirectory: tableDirectory, getBufferBytes: getBufferBytes,
-		directories: []string{dataDirectory, tableDirectory, filepath.Join(dataDirectory, volume.LogDirectoryName)},
-		startBytes:  map[string]uint64{},
+		directories: []string{dataDirectory, tableDirectory, logDirectory}, logDirectory: logDirectory,
+		startBytes: map[string]uint64{},
 	}
 }
 
 // volumeUsage describes a volume through the directory that holds its ballast.
 type volumeUsage struct {
 	env.DiskUsage
-	directory string
-	hasTables bool
+	directory         string
+	hasTables, hasLog bool
 }
 
 func (usage volumeUsage) getUsableBytes() uint64 { return usage.AvailableBytes + usage.BallastBytes }
@@ -78,6 +80,7 @@ func (allocator *Allocator) listVolumes() (volumes []volumeUsage, _ error) {
 			}
 		}
 		volumes[index].hasTables = volumes[index].hasTables || directory == allocator.tableDirectory
+		volumes[index].hasLog = volumes[index].hasLog || directory == allocator.logDirectory
 	}
 	return volumes, nil
 }
@@ -91,6 +94,9 @@ func (allocator *Allocator) getReservations(usage volumeUsage) reservations {
 
 // SetTableBytes sets the total size of the tables, which bounds the reservation for compactions.
 func (allocator *Allocator) SetTableBytes(byteCount int64) { allocator.tableBytes.Store(byteCount) }
+
+// SetLogPinned says whether a full disk calls for a truncation of the log, which needs a flush.
+func (allocator *Allocator) SetLogPinned(isPinned bool) { allocator.isLogPinned.Store(isPinned) }
 
 // MeasureVolumes blocks on I/O.
 func (allocator *Allocator) MeasureVolumes() (Measurement, error) {
@@ -132,13 +138,18 @@ func (allocator *Allocator) CheckTableWrite(byteCount int, isFlush bool) error {
 	if err != nil {
 		return err
 	}
-	requiredBytes := allocator.getReservations(volumeUsage{DiskUsage: usage, hasTables: true}).getRequiredBytes(uint64(byteCount), isFlush)
+	reserved := allocator.getReservations(volumeUsage{DiskUsage: usage, hasTables: true})
+	requiredBytes := reserved.getRequiredBytes(uint64(byteCount), isFlush)
 	if usage.AvailableBytes >= requiredBytes {
 		return nil
 	}
 	allocator.ballastMutex.Lock()
 	defer allocator.ballastMutex.Unlock()
 	tables, err := allocator.findVolume(allocator.tableDirectory)
+	if isFlush && tables.hasLog && allocator.isLogPinned.Load() && reserved.flushBytes <= reserved.logBytes {
+		// The truncation that follows returns this space. Larger buffers may never fit, and range deletes then need it.
+		requiredBytes = min(requiredBytes, uint64(byteCount)+reserved.getStartBytes())
+	}
 	if err == nil && tables.getUsableBytes() < requiredBytes {
 		err = fmt.Errorf("%d bytes are available, but a write of %d needs %d with the reservations: %w",
 			tables.getUsableBytes(), byteCount, requiredBytes, syscall.ENOSPC)

@@ -40,7 +40,7 @@ func (allocator *Allocator) RefillBallasts() (Measurement, error) {
 		if startBytes < size/2 || startBytes > size { // The latter follows an operator's removal of the ballast.
 			startBytes = size / 2
 		}
-		allocator.startBytes[usage.directory] = min(startBytes, reserved.logBytes/8) / blockBytes * blockBytes
+		allocator.startBytes[usage.directory] = min(startBytes, reserved.getStartBytes()) / blockBytes * blockBytes
 	}
 	allocator.needsBallast.Store(needsBallast)
 	return allocator.summarizeVolumes(volumes), nil

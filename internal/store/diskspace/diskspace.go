@@ -52,6 +52,9 @@ func (reserved reservations) getTotalBytes() uint64 {
 	return reserved.logBytes + reserved.flushBytes + reserved.compactionBytes
 }
 
+// getStartBytes returns the most that a ballast keeps for the next start.
+func (reserved reservations) getStartBytes() uint64 { return reserved.logBytes / 8 }
+
 // getBallastRange returns the permitted sizes of the ballast. On a volume that another program has filled,
 // minBytes leaves space for some point deletes, and maxBytes makes the node refuse puts.
 func (reserved reservations) getBallastRange() (minBytes, maxBytes uint64) {
@@ -71,6 +74,7 @@ func (reserved reservations) classifySpace(availableBytes uint64) replica.DiskSt
 
 // getRequiredBytes returns the available space that a write of byteCount bytes to a table needs. The log
 // is truncated only after a flush, so that may use a quarter of the log's reservation, or else an eighth of what is left.
+// CheckTableWrite allows more to the small flush that a truncation waits for.
 func (reserved reservations) getRequiredBytes(byteCount uint64, isFlush bool) uint64 {
 	if isFlush {
 		return byteCount + min(7*byteCount, reserved.logBytes/4*3)

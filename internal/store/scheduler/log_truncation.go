@@ -53,6 +53,7 @@ func (scheduler *Scheduler) TruncateLog() {
 	// A segment that is released early can be overwritten before it is due, and so be recycled.
 	isAging := scheduler.log.GetRecyclableTimestamp() < scheduler.Erasure.getScheduledTarget(physicalTime).Add(3*scheduler.Erasure.GetSlack())
 	limit = min(limit, scheduler.limitLogOnFullDisk())
+	scheduler.Disk.SetLogPinned(limit < min(scheduler.LogBytes, logBytes))
 	if logBytes <= limit && !isOld && !isAging {
 		return
 	}
