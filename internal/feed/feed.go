@@ -17,7 +17,7 @@ import (
 const (
 	// heartbeatInterval is the silence after which a feed without progress sends an empty response.
 	heartbeatInterval = time.Second
-	// startTimeout bounds the search for the start of a feed without one.
+	// startTimeout bounds the search for the start of a feed without one, and then its commit.
 	startTimeout = 5 * time.Second
 )
 
@@ -60,9 +60,13 @@ type Feed struct {
 	// pageBytes is the size that a poll asks for. It follows the responses, so that an idle feed reserves no memory.
 	pageBytes int
 	// queue has the encoded changes that the consumer has not been given.
-	queue         [][]byte
-	bufferedBytes int
-	sendTime      time.Duration
+	queue                        [][]byte
+	bufferedBytes, reservedBytes int
+	sendTime                     time.Duration
+	// waitSequence is zero unless the feed waits for memory.
+	startSequence, waitSequence uint64
+	// isRecent is set if resolved was at most maxRecentAge old at sendTime.
+	isRecent bool
 
 	isSending, isScheduled, isBehind, needsHeartbeat, hasEnded bool
 }
@@ -71,7 +75,7 @@ type Feed struct {
 func (service *Service) StartFeed(user string, request *pb.WatchRequest, consumer Consumer) *Feed {
 	feed := &Feed{
 		service: service, consumer: consumer, index: len(service.feeds), until: cmp.Or(hlc.Timestamp(request.UntilTimestamp), hlc.MaxTimestamp),
-		silenceTimes: map[string]time.Duration{},
+		silenceTimes: map[string]time.Duration{}, startSequence: service.takeSequence(),
 		scan: &pb.Request{
 			Principal: user, Scan: &pb.ScanRequest{Span: request.Span, ReadTimestamp: request.FromTimestamp, Limit: 1, KeysOnly: true},
 		},
@@ -113,15 +117,29 @@ func (feed *Feed) findStart(request *pb.WatchRequest) {
 			failure = pb.NewInvalidError("until_timestamp %d is below the feed's start %d", feed.until, start)
 		}
 		options.Loop.Post(func() {
-			if failure != nil {
+			switch {
+			case failure != nil:
 				feed.endWithFailure(failure)
-			} else {
+			case request.FromTimestamp == 0:
+				feed.startAtCutoff(request.Span.GetKeySpan(), start)
+			default:
 				feed.startAt(request.Span.GetKeySpan(), start)
 			}
 		})
 	}
 	options.Access.ServeClient(check, begin, func(request *pb.Request, respond func(*pb.Response)) {
 		options.Coordinator.Serve(request, respond)
+	})
+}
+
+// startAtCutoff first makes the shards commit cutoff. It covers writes in progress, which a later latest read below it would miss too.
+func (feed *Feed) startAtCutoff(span keyspan.Span, cutoff hlc.Timestamp) {
+	feed.service.options.Coordinator.CommitTimestamp(span, cutoff, startTimeout, func(failure *pb.Error) {
+		if failure != nil {
+			feed.endWithFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "commit the feed's start %d: %s", cutoff, failure.Message))
+		} else {
+			feed.startAt(span, cutoff)
+		}
 	})
 }
 
@@ -237,6 +255,7 @@ func (feed *Feed) sendNextResponse() {
 		return
 	}
 	feed.isSending, feed.needsHeartbeat, feed.sendTime = true, false, options.Loop.GetMonotonicTime()
+	feed.isRecent = options.getAge(feed.resolved) <= maxRecentAge
 	feed.consumer.Send(response, func() {
 		feed.isSending = false
 		if !feed.hasEnded {

@@ -209,14 +209,14 @@ func importState(metadata *shardpb.Metadata) *State {
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
-		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
+		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits, LogGaps: metadata.LogGaps,
 		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals,
 		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 		FirstPointDelete: hlc.Timestamp(metadata.FirstPointDeleteTimestamp), FirstRangeDelete: hlc.Timestamp(metadata.FirstRangeDeleteTimestamp),
 		DeleteThreshold: hlc.Timestamp(cmp.Or(metadata.DeleteThreshold, metadata.GcThreshold)),
 		RequestPolicy:   metadata.RequestPolicy, UndonePurgeIDs: metadata.UndonePurgeIds, NamedRuns: metadata.NamedRuns,
 		HighestCutoff: hlc.Timestamp(metadata.HighestCutoff), Exposure: importExposure(metadata), Merge: metadata.Merge, Boundary: metadata.Boundary,
-		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore,
+		RemovedBounds: metadata.RemovedBounds, Restore: metadata.Restore, ClockOffsets: metadata.ClockOffsets,
 	}
 	return state.indexRecords()
 }
@@ -226,15 +226,15 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold), GcPolicy: state.GCPolicy,
-		ClusterVersion: state.ClusterVersion, Pending: state.Pending, Receipts: state.Receipts,
+		ClusterVersion: state.ClusterVersion, Pending: state.Pending, Receipts: state.Receipts, LogGaps: state.LogGaps,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp),
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold), DeleteThreshold: uint64(state.DeleteThreshold),
 		FirstPointDeleteTimestamp: uint64(state.FirstPointDelete), FirstRangeDeleteTimestamp: uint64(state.FirstRangeDelete),
 		RequestPolicy: state.RequestPolicy, UndonePurgeIds: state.UndonePurgeIDs, HighestCutoff: uint64(state.HighestCutoff),
-		NamedRuns: state.NamedRuns,
-		Exposure:  state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
+		NamedRuns: state.NamedRuns, ClockOffsets: state.ClockOffsets,
+		Exposure: state.Exposure, Merge: state.Merge, Boundary: state.Boundary, RemovedBounds: state.RemovedBounds, Restore: state.Restore,
 	}
 	for _, prepared := range state.Prepared {
 		metadata.Prepared = append(metadata.Prepared, copyPrepared(prepared, prepared.Part))

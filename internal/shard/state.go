@@ -36,6 +36,8 @@ type State struct {
 	UndonePurgeIDs UndonePurgeIDs
 	// NamedRuns may be nil. Split-off shards inherit it.
 	NamedRuns *shardpb.NamedRuns
+	// ClockOffsets date the writes whose leader's clock the directory may not know. Split-off shards inherit them.
+	ClockOffsets []*shardpb.ClockOffset
 	// HighestCutoff is the highest cutoff of the writes that a system shard or its ancestors have applied.
 	HighestCutoff hlc.Timestamp
 	// Split-off shards inherit Exposure.
@@ -60,6 +62,8 @@ type State struct {
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
+	// LogGaps is empty in a system shard. Split-off shards inherit it.
+	LogGaps LogGaps
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
 	// Merge is nil unless the shard takes part in one.

@@ -5,7 +5,7 @@ import copy
 import functools
 import math
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import islice
@@ -16,11 +16,11 @@ from tidemark._batch import Batch, create_purge_batch
 from tidemark._binding import Binding
 from tidemark._client import Client as SynchronousClient
 from tidemark._cutoff_batcher import CutoffBatcher
-from tidemark._errors import OverloadedError, TidemarkError
+from tidemark._errors import CutoffTimeoutError, OverloadedError, TidemarkError, UnavailableError
 from tidemark._feed import Event
-from tidemark._feed_start import FeedStart
+from tidemark._feed_start import FeedStart, FeedStartPendingError, check_feed_starts
 from tidemark._threaded_feed import ThreadedFeed
-from tidemark._types import Row, Span, WriteResult, check_type, encode_span
+from tidemark._types import Key, MultiGetResult, Row, Span, WriteResult, check_type, encode_span
 from tidemark.proto import kv_pb2, purges_pb2
 
 __all__ = ["Client", "connect"]
@@ -81,7 +81,6 @@ class Client:
     add = _convert_method(SynchronousClient.add)
     get = _convert_method(SynchronousClient.get)
     get_counter = _convert_method(SynchronousClient.get_counter)
-    multi_get = _convert_method(SynchronousClient.multi_get)
     count_rows = _convert_method(SynchronousClient.count_rows)
     get_usage = _convert_method(SynchronousClient.get_usage)
     scan_page = _convert_method(SynchronousClient.scan_page)
@@ -100,6 +99,11 @@ class Client:
     remove_retention = _convert_method(SynchronousClient.remove_retention)
     list_retention = _convert_method(SynchronousClient.list_retention)
 
+    async def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None, strict: bool = False) -> MultiGetResult:
+        """See tidemark.Client.multi_get."""
+        bound, repeatable_keys = self._client._bind_call(), list(keys) if isinstance(keys, Iterator) else keys
+        return await self._run_call(lambda: bound.multi_get(repeatable_keys, read_timestamp=read_timestamp, strict=strict), bound)
+
     # The next three are not `async def`: cutoff_timeout counts from the call, however late its coroutine runs.
 
     def write(self, batch: Batch) -> Coroutine[Any, Any, WriteResult]:
@@ -116,11 +120,20 @@ class Client:
 
     def get_timestamp(self, *spans: Span) -> Coroutine[Any, Any, int]:
         """See tidemark.Client.get_timestamp."""
-        return self._get_timestamp(spans, time.monotonic(), self._client._get_binding())
+        start_time, binding = time.monotonic(), self._client._get_binding()
+        return self._get_timestamp(spans, start_time, binding, tuple(binding.feed_starts.copy()))
 
-    async def _get_timestamp(self, spans: Sequence[Span], start_time: float, binding: Binding) -> int:
+    async def _get_timestamp(self, spans: Sequence[Span], start_time: float, binding: Binding, feed_starts: Sequence[FeedStart]) -> int:
+        request, timeout = kv_pb2.GetTimestampRequest(spans=[encode_span(span) for span in spans]), self._client._cutoff_timeout
+        try:
+            check_feed_starts(feed_starts, request)
+        except FeedStartPendingError as pending:
+            try:
+                await pending.wait_for_starts(start_time + timeout - time.monotonic())
+            except UnavailableError as error:
+                raise CutoffTimeoutError(f"the timestamp was not fixed within {timeout} s: {error}") from None
         request_cutoff = self._cutoffs.request_cutoff if spans else self._fetch_cutoff
-        return await request_cutoff([encode_span(span) for span in spans], start_time, binding)
+        return await request_cutoff(request.spans, start_time, binding)
 
     async def _fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, binding: Binding) -> int:
         connection, timeout = self._client._connection, self._client._cutoff_timeout
@@ -152,10 +165,16 @@ class Client:
     ) -> AsyncGenerator[Row, None]:
         """Iterate over span, or its first limit rows, at one timestamp."""
         bound = self._client._bind_call()
-        pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
-        while (rows := await self._run_call(lambda: next(pages, None), bound)) is not None:
+
+        def read_first_page() -> tuple[list[Row] | None, Iterator[list[Row]]]:
+            pages = bound._read_pages(span, limit, reverse, keys_only, read_timestamp, strict)
+            return next(pages), pages
+
+        rows, pages = await self._run_call(read_first_page, bound)
+        while rows is not None:
             for row in rows:
                 yield row
+            rows = await self._run_call(lambda: next(pages, None), bound, is_repeatable=False)
 
     def watch(
         self,
@@ -167,7 +186,7 @@ class Client:
     ) -> AsyncGenerator[Event, None]:
         """See tidemark.Client.watch. Each open feed has a thread of its own.
 
-        The default start is requested at the call, and this client's later reads and writes of span wait for it.
+        The default start is requested at the call, and this client's later reads, writes and get_timestamp of span wait for it.
         """
         bound = self._client._bind_call()
         feed = ThreadedFeed(lambda start: bound._open_feed(span, start, until_timestamp, cluster_id), from_timestamp)
@@ -181,7 +200,7 @@ class Client:
         """See tidemark.Client.list_purges."""
         bound = self._client._bind_call()
         purges = bound.list_purges(span, committed_after=committed_after)
-        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL)), bound):
+        while page := await self._run_call(lambda: list(islice(purges, _RECEIPTS_PER_CALL)), bound, is_repeatable=False):
             for purge in page:
                 yield purge
 
@@ -198,20 +217,33 @@ class Client:
         bound: SynchronousClient | None = None,
         executor: ThreadPoolExecutor | None = None,
         queue_time: float | None = None,
+        *,
+        is_repeatable: bool = True,
     ) -> _Result:
-        """The first request that call makes through bound has its timeout from queue_time, by default now."""
-        self._client._connection.check_open()
+        """The first request that call makes through bound has its timeout from queue_time, by default now.
+
+        A repeatable call waits for the starts of the feeds of its keys, and then runs a second time.
+        """
         timeout, queue_time = self._client._timeout, queue_time or time.monotonic()
         deadline = queue_time + timeout - min(timeout / 10, _MIN_ATTEMPT_SECONDS)
-        if bound is not None:
-            bound._queue_time = queue_time
 
         def run_unless_expired() -> _Result:
             if time.monotonic() > deadline:
                 raise OverloadedError(f"the call was not sent, because {_MAX_THREAD_COUNT} others were in progress for {timeout} s")
             return call()
 
-        return await asyncio.wrap_future((executor or self._executor).submit(run_unless_expired))
+        def submit_call(feed_starts: Sequence[FeedStart]) -> asyncio.Future[_Result]:
+            self._client._connection.check_open()
+            if bound is not None:
+                bound._queue_time, bound._feed_starts = queue_time, feed_starts
+            return asyncio.wrap_future((executor or self._executor).submit(run_unless_expired))
+
+        try:
+            return await submit_call(tuple(bound._get_binding().feed_starts.copy()) if bound is not None and is_repeatable else ())
+        except FeedStartPendingError as error:
+            pending = error
+        await pending.wait_for_starts(deadline - time.monotonic())
+        return await submit_call(())
 
 
 def _convert_constructor(create_client: Callable[_Parameters, SynchronousClient]) -> Callable[_Parameters, Coroutine[Any, Any, Client]]:
