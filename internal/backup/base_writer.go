@@ -217,7 +217,7 @@ func (writer *baseWriter) addPage() error {
 	}
 	writer.stats.BackedUpBytes += writer.run.RowBytes - previousBytes
 	writer.run.Span, writer.hasPage = pb.NewSpan(keyspan.Span{Start: writer.run.Span.Start, End: covered.End}), true
-	writer.run.LogGaps = machine.GetState().LogGaps.ListBounds(query.ReadTimestamp, query.ReadTimestamp)
+	writer.run.LogGaps = machine.GetState().LogGaps.ListBounds(writer.run.Span.GetKeySpan(), query.ReadTimestamp, query.ReadTimestamp)
 	writer.query.Span, writer.isComplete = keyspan.Span{Start: covered.End, End: query.Span.End}, bytes.Equal(covered.End, query.Span.End)
 	return nil
 }

@@ -36,9 +36,10 @@ func (file *changeFile) VisitTombstone(part tombstone.Tombstone) {
 	file.AddRecord(rowblock.MakeRangeDelete(part))
 }
 
-// addPiece adds the changes of window, or a part with the same start and After once the file has maxBytes. It returns that part.
+// addPiece adds the changes of window, or a part with the same start and After once the file has maxBytes or the log gaps differ. It returns that part.
 func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (lsm.ChangeWindow, error) {
 	isFull := func() bool { return file.GetByteCount() >= maxBytes }
+	window.Span = reader.State.LogGaps.FindFirstPart(window.Span, window.After, window.Through)
 	for unread := window; ; {
 		read, err := reader.ReadChanges(unread, pageBytes, true, file)
 		if err == nil {
@@ -59,7 +60,7 @@ func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWi
 		unread.Span.Start = read.Span.End
 		if bytes.Equal(read.Span.End, window.Span.End) || isFull() {
 			window.Span.End = read.Span.End
-			file.FinishPiece(window.Span, window.After, window.Through, reader.State.LogGaps.ListBounds(window.After, window.Through)...)
+			file.FinishPiece(window.Span, window.After, window.Through, reader.State.LogGaps.ListBounds(window.Span, window.After, window.Through)...)
 			return window, nil
 		}
 	}

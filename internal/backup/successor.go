@@ -106,18 +106,25 @@ func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans rec
 		return err
 	}
 	keptThrough := hlc.Timestamp(task.attachment.GetStatus().GetRepository().GetLedgerTimestamp())
+	lowestKept := keptThrough
 	for _, plan := range plans {
 		keptThrough = min(keptThrough, hlc.Timestamp(plan.SystemResolvedThrough))
 		for _, shard := range plan.ListDataShards() {
-			keptThrough = min(keptThrough, hlc.Timestamp(shard.GetLowestKeptTimestamp()))
+			keptThrough, lowestKept = min(keptThrough, hlc.Timestamp(shard.KeptThrough)), min(lowestKept, hlc.Timestamp(shard.GetLowestKeptTimestamp()))
 		}
 	}
 	// A receipt is published after its commit. The erasure deadline covers that delay.
-	keptThrough = keptThrough.Add(-task.Purges.Holds.GetRetention().ErasureDeadline)
+	deadline := task.Purges.Holds.GetRetention().ErasureDeadline
+	keptThrough, lowestKept = keptThrough.Add(-deadline), min(keptThrough, lowestKept).Add(-deadline)
 	var recent []*backuppb.LedgerReceipt
 	err := task.runBlocking(func() error {
 		_, err := ledger.AddChangeFiles(0)
-		return cmp.Or(err, ledger.VisitReceipts(uint64(keptThrough), func(next *backuppb.LedgerReceipt) { recent = append(recent, next) }))
+		return cmp.Or(err, ledger.VisitReceipts(uint64(lowestKept), func(next *backuppb.LedgerReceipt) {
+			// A log gap can be older than receipts that have expired.
+			if next.Receipt.CommitTimestamp > uint64(keptThrough) || plans.FindGivingUp(next.Receipt.ToPurge()) != nil {
+				recent = append(recent, next)
+			}
+		}))
 	})
 	if err != nil {
 		return err

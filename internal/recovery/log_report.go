@@ -79,7 +79,8 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 		span: state.Descriptor.GetKeySpan(), highestTimestamp: uint64(state.HighestTimestamp), committedTimestamp: uint64(state.HighestTimestamp),
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
 		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
-		rejoinTimestamp: state.Rejoins.GetTimestamp(0), logGaps: state.LogGaps, homeKeys: map[string][]byte{},
+		rejoinTimestamp: state.Rejoins.GetTimestamp(0), homeKeys: map[string][]byte{},
+		logGaps: state.LogGaps.RemoveSpansThrough(hlc.MaxTimestamp), // A plan is never erased.
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -71,7 +72,7 @@ func (tracker *purgeTracker) observeMergeStep(step *shardpb.MergeStep, timestamp
 	case shardpb.MergeStep_KIND_FINISH:
 		source, _ := shard.DecodeMetadata(step.SourceMetadata) // The leader has decoded it.
 		tracker.span.End, tracker.undoneIDs = step.Source.GetEnd(), tracker.undoneIDs.AddIDs(source.GetUndonePurgeIds())
-		tracker.logGaps = tracker.logGaps.MergeGaps(source.GetLogGaps())
+		tracker.logGaps = tracker.logGaps.MergeGaps(source.GetLogGaps()).RemoveSpansThrough(hlc.MaxTimestamp)
 	default:
 	}
 }

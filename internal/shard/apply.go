@@ -260,7 +260,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.expireNamedRuns(timestamp)
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
-	state.LogGaps = state.LogGaps.RemoveGapsThrough(min(state.GCThreshold, hlc.Timestamp(command.GetErasedThrough())))
+	state.LogGaps = state.LogGaps.RemoveGapsThrough(min(state.GCThreshold, hlc.Timestamp(command.GetErasedThrough()))).RemoveSpansThrough(state.GCThreshold)
 	state.updateRemovedBounds(timestamp, false, hlc.Timestamp(command.GetErasedThrough()))
 }
 

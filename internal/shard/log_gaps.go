@@ -8,15 +8,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Voters that all return to old disks need a recovery election, and cannot tell that from a power loss. Its winner logs a Rejoin
 // just above the end of its log, and then a timestamp from its clock. A purge or a backup file from between the two is lost.
-
-// maxLogGapCount is part of the replicated format.
-const maxLogGapCount = 16
 
 // LogGaps is sorted by start timestamp, and immutable.
 type LogGaps []*shardpb.LogGap
@@ -30,21 +28,13 @@ func (gaps LogGaps) AddGap(rejoinTimestamp, firstTimestamp hlc.Timestamp, prepar
 	return gaps.MergeGaps(LogGaps{{StartTimestamp: uint64(rejoinTimestamp), EndTimestamp: uint64(firstTimestamp), UnresolvedPurges: preparedPurges}})
 }
 
-// MergeGaps returns the union of gaps and other. Beyond maxLogGapCount, one gap replaces the oldest two, and excludes more than they do.
+// MergeGaps returns the union of gaps and other.
 func (gaps LogGaps) MergeGaps(other LogGaps) LogGaps {
 	merged := slices.Concat(gaps, other)
 	slices.SortStableFunc(merged, func(left, right *shardpb.LogGap) int {
 		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), cmp.Compare(left.EndTimestamp, right.EndTimestamp))
 	})
-	merged = slices.CompactFunc(merged, func(left, right *shardpb.LogGap) bool { return proto.Equal(left, right) })
-	for ; len(merged) > maxLogGapCount; merged = merged[1:] {
-		first, second := merged[0], merged[1]
-		merged[1] = &shardpb.LogGap{
-			StartTimestamp: first.StartTimestamp, EndTimestamp: max(first.EndTimestamp, second.EndTimestamp),
-			UnresolvedPurges: slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.UnresolvedPurges, second.UnresolvedPurges)))),
-		}
-	}
-	return merged
+	return slices.CompactFunc(merged, func(left, right *shardpb.LogGap) bool { return proto.Equal(left, right) })
 }
 
 // ResolvePurge returns gaps after the shard has applied its part of the purge with idSuffix.
@@ -54,7 +44,7 @@ func (gaps LogGaps) ResolvePurge(idSuffix string) LogGaps {
 			insertion, _ := slices.BinarySearch(gap.ResolvedPurges, idSuffix)
 			gaps = slices.Clone(gaps)
 			gaps[index] = &shardpb.LogGap{
-				StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp,
+				StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp, Span: gap.Span,
 				UnresolvedPurges: slices.Delete(slices.Clone(gap.UnresolvedPurges), position, position+1),
 				ResolvedPurges:   slices.Insert(slices.Clone(gap.ResolvedPurges), insertion, idSuffix),
 			}
@@ -75,14 +65,18 @@ func (gaps LogGaps) MayLackPurge(idSuffix string, commitTimestamp uint64) bool {
 	})
 }
 
-// ListBounds returns the gaps that overlap the time from after to through, without their purges.
-func (gaps LogGaps) ListBounds(after, through hlc.Timestamp) (bounds LogGaps) {
+// ListBounds returns the gaps that overlap span and the time from after to through, without their keys and purges.
+func (gaps LogGaps) ListBounds(span keyspan.Span, after, through hlc.Timestamp) (bounds LogGaps) {
 	for _, gap := range gaps {
-		if gap.StartTimestamp < uint64(through) && uint64(after) < gap.EndTimestamp {
+		if overlapsTime(gap, after, through) && gap.Span.GetKeySpan().Overlaps(span) {
 			bounds = append(bounds, &shardpb.LogGap{StartTimestamp: gap.StartTimestamp, EndTimestamp: gap.EndTimestamp})
 		}
 	}
 	return bounds
+}
+
+func overlapsTime(gap *shardpb.LogGap, after, through hlc.Timestamp) bool {
+	return gap.StartTimestamp < uint64(through) && uint64(after) < gap.EndTimestamp
 }
 
 // recordLogGap precedes the entry with firstTimestamp.

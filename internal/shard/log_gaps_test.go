@@ -44,16 +44,15 @@ func TestPreparedPurgeIsKeptAcrossALogGapOnlyOnceItIsApplied(t *testing.T) {
 	}
 }
 
-func TestLogGapsAreBoundedAndForgetNoTime(t *testing.T) {
-	const gapCount = 3 * maxLogGapCount
+func TestManyLogGapsCoverOnlyTheirOwnTimes(t *testing.T) {
+	const gapCount = 48
 	start := hlc.MinValidTimestamp.Add(time.Hour)
 	var gaps LogGaps
 	for index := range hlc.Timestamp(gapCount) {
 		gaps = gaps.AddGap(start+100*index, start+100*index+50, nil)
 	}
-	require.Len(t, gaps, maxLogGapCount)
 	for index := range hlc.Timestamp(gapCount) {
 		require.True(t, gaps.MayLackPurge("", uint64(start+100*index+1)), "gap %d", index)
+		require.False(t, gaps.MayLackPurge("", uint64(start+100*index+75)), "after gap %d", index)
 	}
-	require.False(t, gaps.MayLackPurge("", uint64(start+100*gapCount-125)))
 }

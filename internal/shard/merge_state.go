@@ -25,11 +25,13 @@ func (machine *Machine) ExportFrozenMetadata(frozen *State) (metadata []byte) {
 }
 
 // RemoveValueHashes returns a result of ExportFrozenMetadata without the hashes of the writes through timestamp, and whether any remain.
+// It also removes the keys of the log gaps, which rely on the step's watermark too.
 func RemoveValueHashes(metadata []byte, timestamp hlc.Timestamp) (_ []byte, hasHash bool, _ error) {
 	decoded, err := DecodeMetadata(metadata)
 	if err != nil {
 		return nil, false, err
 	}
+	decoded.LogGaps = LogGaps(decoded.LogGaps).RemoveSpansThrough(hlc.MaxTimestamp)
 	latestRecords := getLatestRecords(decoded)
 	decoded.Clients = slices.DeleteFunc(decoded.Clients, func(record *shardpb.ClientResults) bool { return latestRecords[record.ClientId] != record })
 	for _, record := range decoded.Clients {
@@ -116,7 +118,7 @@ func (state *State) addSourceState(source *State) {
 	state.GCPolicy = joinGCPolicies(state.GCPolicy.ClipTo(source.Descriptor.GetKeySpan()), source.GetOwnGCPolicy())
 	state.addRemovedBounds(source)
 	state.mergeBoundary(source)
-	state.LogGaps = state.LogGaps.MergeGaps(source.LogGaps)
+	state.addSourceGaps(source)
 	state.Seals = state.Seals.AppendSet(source.Seals)
 	state.Retention = state.Retention.AppendSet(source.Retention, source.Descriptor.Start)
 	state.SealRemovalTimestamp = max(state.SealRemovalTimestamp, source.SealRemovalTimestamp)

@@ -309,7 +309,6 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 	"highest_cutoff":               new(inheritField("20", "30", "30")),
 	"first_point_delete_timestamp": new(inheritField("30", "20", "20")),
 	"first_range_delete_timestamp": new(inheritField("30", "20", "20")),
-	"log_gaps":                     new(inheritField("{start_timestamp: 3}", "{start_timestamp: 2}", "[{start_timestamp: 2}, {start_timestamp: 3}]")),
 	"cluster_version":              new(inheritField("2", "2", "2")),
 	"undone_purge_ids":             new(inheritField("['a', 'c']", "['b', 'c']", "['a', 'b', 'c']")),
 	"named_runs":                   new(inheritField(targetNamedRuns, sourceNamedRuns, joinedNamedRuns)),
@@ -336,6 +335,11 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 		"[{client_id: 1 lowest_unanswered_sequence: 2 highest_request_timestamp: 8 results {sequence: 3 timestamp: 9}}, {client_id: 2}]",
 		"[{client_id: 1 lowest_unanswered_sequence: 2 highest_request_timestamp: 8 results {sequence: 3 timestamp: 9} results {sequence: 4}},"+
 			"{client_id: 2}]")),
+	"log_gaps": {
+		target: "{end_timestamp: 3}", source: "{end_timestamp: 2}",
+		merged: "[{end_timestamp: 2 span {start: 'm' unbounded_end: true}}, {end_timestamp: 3 span {unbounded_start: true end: 'm'}}]",
+		parent: "{end_timestamp: 3}", child: "{end_timestamp: 2}",
+	},
 	"seal_removals": {
 		"{start: 'a' end: 'b' timestamp: 5}", "{start: 'x' timestamp: 6}", "[{start: 'a' end: 'b' timestamp: 5}, {start: 'x' timestamp: 6}]",
 		"{start: 'a' end: 'b' timestamp: 5}", "{start: 'x' timestamp: 6}",

@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/node"
+)
+
+func configureSevenMachinesWithLongHistory(parameters *parameters) {
+	configureSevenMachinesThatGiveUpEntries(parameters)
+	parameters.historyDuration, parameters.erasureDeadline = time.Minute, 5*time.Minute
+}
+
+func TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod(t *testing.T) {
+	for name, lateIndex := range map[string]int{"the target": 0, "the source": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
+			source.splitAt(4)
+			shards := source.listDataShards()
+			source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+			source.assignVoters(shards[1-lateIndex].GetShardID(), 0, 1, 2)
+			source.assignVoters(shards[lateIndex].GetShardID(), 3, 1, 2)
+			requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+			source.waitForCoverage(source.putKeys(1, 6))
+			source.restartOnDisks(func() { source.machines[3].powerOff(forever) })
+			source.runFor(15 * time.Second)
+			source.failFiles("changes/") // The merged shard must write the time of the gap.
+			source.machines[3].start()
+			commit := source.putKeys(2, 7)
+			require.Nil(t, source.tryMerge())
+			source.store.InjectError = nil
+			source.requireRestorableRows()
+			periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
+			require.Len(t, periods, 1)
+			require.Less(t, periods[0].StartTimestamp, commit)
+		})
+	}
+}
+
+func TestLogGapKeepsNoDeletedBound(t *testing.T) {
+	for name, deletesFirst := range map[string]bool{"deleted before the gap": true, "deleted after the merge": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := startConfiguredBackupCluster(t, func(parameters *parameters) {
+				configureAutomaticMerges(parameters)
+				parameters.shardCount, parameters.historyDuration, parameters.erasureDeadline = 1, 20*time.Second, 2*time.Minute
+			})
+			source.putEveryKey()
+			key := source.splitAtNewRow()
+			source.runFor(2 * time.Second)
+			var receipt *pb.Purge
+			if deletesFirst {
+				receipt = source.deleteRow(key)
+			}
+			source.restartOnDisks(func() {})
+			require.Nil(t, source.tryMerge())
+			source.runFor(time.Second)
+			if !deletesFirst {
+				require.NotNil(t, source.machines[0].findReplica(firstShard).GetState().LogGaps[0].Span)
+				receipt = source.deleteRow(key)
+			}
+			source.requireKeyErasure(receipt, key, source.runBriefly)
+		})
+	}
+}
+
+func TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor(t *testing.T) {
+	t.Parallel()
+	source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
+	source.putKeys(1, 6)
+	key := source.splitAtNewRow()
+	source.runFor(2 * time.Second)
+	purge := source.commitWrite(source.makePurge("intact", 1))
+	source.restartOnDisks(func() {})
+	require.Nil(t, source.tryMerge())
+	source.runFor(time.Second)
+	source.restartOnDisks(func() {})
+	source.recoverAmong(source.listRunning())
+	source.runFor(10 * time.Second)
+	for _, holder := range source.machines {
+		for _, plan := range holder.node.Directory.GetRecoveries() {
+			encoded, err := plan.MarshalVT()
+			require.NoError(t, err)
+			require.NotContains(t, string(encoded), string(key))
+		}
+	}
+	assert.NotEqual(knownbug.ExpectFailure(t, "idle-merge-gives-up-purges"),
+		pb.PurgeState_PURGE_STATE_GIVEN_UP, source.getPurgeState(source.machines[0], purge.Id))
+}
+
+func TestRecoveryReturnsNoExpiredReceiptAfterAHeldLogGap(t *testing.T) {
+	t.Parallel()
+	source := startConfiguredBackupCluster(t, func(parameters *parameters) {
+		parameters.shardCount, parameters.historyDuration, parameters.erasureDeadline = 1, 5*time.Second, 20*time.Second
+	})
+	source.putKeys(1, 6)
+	hold := &pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.FromKey(makeKey(1)))}
+	require.Nil(t, source.waitForCall(func(done func(*pb.Error)) { source.sendHold(hold, done) }))
+	source.shortenReceiptRetention()
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 40, done) })
+	source.waitForCoverage(source.putKeys(6))
+	source.restartOnDisks(func() {})
+	source.commitWrite(source.makePurge("held", 1))
+	expired := source.commitWrite(source.makePurge("job", 6))
+	source.runFor(time.Minute)
+	require.True(t, source.waitUntil(func() bool { return !source.hasReceipt(expired) }, 5*time.Minute))
+	source.restartOnDisks(func() {})
+	source.recoverAmong(source.listRunning())
+	source.runFor(10 * time.Second)
+	source.waitForCoverage(source.putKeys(7))
+	require.False(t, source.hasReceipt(expired))
+}
