@@ -149,8 +149,9 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.AdvanceGC.keeps_versions":             SuspendedGC,
 	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
 
-	"tidemark.shard.v1.Metadata.log_gaps":     LogGaps,
-	"tidemark.recovery.v1.ShardPlan.log_gaps": LogGaps,
+	"tidemark.shard.v1.SetClusterVersion.log_gaps": LogGaps,
+	"tidemark.shard.v1.Metadata.log_gaps":          LogGaps,
+	"tidemark.recovery.v1.ShardPlan.log_gaps":      LogGaps,
 
 	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
 	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
