@@ -100,6 +100,12 @@ func (undo *Undo) CheckMarks(ctx context.Context) (otherIDs []string, _ error) {
 	return slices.Compact(otherIDs), err
 }
 
+// repeatLastCheck is CheckTarget for the newest purge of target. A question or the rows of a file may have outdated the first check.
+func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarget) error {
+	_, err := importer.CheckTarget(ctx, &UndoTarget{Purges: target.Purges[max(len(target.Purges)-1, 0):], PolicyID: target.PolicyID})
+	return err
+}
+
 // holdHistory holds the hull of the purges from the oldest, or else from where all of it is readable. Other holds may keep older ones.
 func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted bool), _ error) {
 	hull := GetHull(undo.Target.ListSpans())
@@ -120,16 +126,28 @@ func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted b
 
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
 // is already undone. If the loads fail, the hold stays, so that a rerun still finds the rows.
-// It calls onFirstChange before it stops or marks anything.
-func (undo *Undo) Run(ctx context.Context, onFirstChange func()) (Progress, error) {
+func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	importer, target := undo.importer, undo.Target
+	if err := importer.repeatLastCheck(ctx, target); err != nil {
+		return Progress{}, err
+	}
 	releaseHold, err := undo.holdHistory(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
-	onFirstChange()
-	var undoneIDs map[string][]string
+	importer.OnUndoChange()
+	isPlanned, releaseLaterHold := map[string]bool{}, func(bool) {}
+	for _, purge := range target.Purges {
+		isPlanned[purge.Id] = true
+	}
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
+	if err == nil && slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return !isPlanned[purge.Id] }) {
+		var release func(bool) // The policy has purged since the plan, possibly outside the first hold.
+		if release, err = undo.holdHistory(ctx); err == nil {
+			releaseLaterHold = release
+		}
+	}
+	var undoneIDs map[string][]string
 	if err == nil {
 		undoneIDs, err = importer.markTarget(ctx, target, false)
 	}
@@ -137,7 +155,9 @@ func (undo *Undo) Run(ctx context.Context, onFirstChange func()) (Progress, erro
 	if err == nil {
 		progress, err = undo.loadRows(ctx, undoneIDs)
 	}
-	releaseHold(err != nil && !errors.Is(err, client.ErrPermissionDenied))
+	isInterrupted := err != nil && !errors.Is(err, client.ErrPermissionDenied)
+	releaseLaterHold(isInterrupted)
+	releaseHold(isInterrupted)
 	return progress, err
 }
 
