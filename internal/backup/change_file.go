@@ -15,12 +15,15 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // changeFile is a file that is being built. It is an lsm.ChangeVisitor.
 type changeFile struct {
 	*repository.FileBuilder
 	rowBytes uint64
+	// namesUnloggedGaps is set if the cluster has the gate of log gaps, which a shard on old disks may lack.
+	namesUnloggedGaps bool
 }
 
 func (file *changeFile) VisitVersion(entry *table.Entry) {
@@ -39,7 +42,11 @@ func (file *changeFile) VisitTombstone(part tombstone.Tombstone) {
 // addPiece adds the changes of window, or a part with the same start and After once the file has maxBytes or the log gaps differ. It returns that part.
 func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWindow, pageBytes, maxBytes int) (lsm.ChangeWindow, error) {
 	isFull := func() bool { return file.GetByteCount() >= maxBytes }
-	window.Span = reader.State.LogGaps.FindFirstPart(window.Span, window.After, window.Through)
+	gaps := reader.State.LogGaps
+	if file.namesUnloggedGaps {
+		gaps = reader.State.ListKnownGaps()
+	}
+	window.Span = gaps.FindFirstPart(window.Span, window.After, window.Through)
 	for unread := window; ; {
 		read, err := reader.ReadChanges(unread, pageBytes, true, file)
 		if err == nil {
@@ -60,7 +67,7 @@ func (file *changeFile) addPiece(reader *shard.ChangeReader, window lsm.ChangeWi
 		unread.Span.Start = read.Span.End
 		if bytes.Equal(read.Span.End, window.Span.End) || isFull() {
 			window.Span.End = read.Span.End
-			file.FinishPiece(window.Span, window.After, window.Through, reader.State.LogGaps.ListBounds(window.Span, window.After, window.Through)...)
+			file.FinishPiece(window.Span, window.After, window.Through, gaps.ListBounds(window.Span, window.After, window.Through)...)
 			return window, nil
 		}
 	}
@@ -105,6 +112,7 @@ func (writer *changeWriter) writeWindows(task *task, last *repository.FileName, 
 		err = writer.checkNoCopy(task, opened)
 	}
 	upload := &changeUpload{writer: writer, task: task, unread: windows, file: changeFile{FileBuilder: fileBuilders.Get().(*repository.FileBuilder)}}
+	upload.file.namesUnloggedGaps = version.LogGaps.IsEnabled(writer.Directory.GetClusterVersion())
 	for err == nil && len(upload.unread) > 0 {
 		err = upload.writeFile(opened, last, timestamp)
 	}

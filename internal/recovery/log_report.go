@@ -80,7 +80,7 @@ func newPurgeTracker(state *shard.State) *purgeTracker {
 		prepared: map[string]bool{}, pending: map[string]bool{}, finished: map[string]bool{}, undoneIDs: state.UndonePurgeIDs,
 		freezeTimestamp: state.Merge.GetFreezeTimestamp(), isSpanKnown: state.Descriptor != nil, systemWrites: newSystemWriteTracker(state),
 		rejoinTimestamp: state.Rejoins.GetTimestamp(0), homeKeys: map[string][]byte{},
-		logGaps: state.LogGaps.RemoveSpansThrough(hlc.MaxTimestamp), // A plan is never erased.
+		logGaps: state.ListKnownGaps().RemoveSpansThrough(hlc.MaxTimestamp), // A plan is never erased.
 	}
 	for _, prepared := range state.Prepared {
 		tracker.observePrepare(prepared.Part)
@@ -157,6 +157,8 @@ func (tracker *purgeTracker) observeCommand(command *shardpb.Command, timestamp 
 		if kind.Restore.GetStep() == shardpb.Restore_STEP_OPEN && kind.Restore.Timestamp != 0 {
 			tracker.logGaps = tracker.logGaps.RemoveGapsThrough(hlc.Timestamp(kind.Restore.AfterTimestamp))
 		}
+	case *shardpb.Command_SetClusterVersion:
+		tracker.logGaps = tracker.logGaps.MergeGaps(kind.SetClusterVersion.GetLogGaps())
 	case *shardpb.Command_Load:
 		tracker.undoneIDs = tracker.undoneIDs.AddIDs(kind.Load.GetUndonePurgeIds())
 	case *shardpb.Command_Split:

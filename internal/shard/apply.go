@@ -216,6 +216,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
 	case *shardpb.Command_SetClusterVersion:
 		machine.state.raiseClusterVersion(kind.SetClusterVersion.GetVersion())
+		machine.state.addLoggedGaps(kind.SetClusterVersion.GetLogGaps())
 		err = checkClusterVersion(machine.state.ClusterVersion)
 	case *shardpb.Command_SetGcPolicy:
 		machine.applyGCPolicy(kind.SetGcPolicy, timestamp, result)

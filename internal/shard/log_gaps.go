@@ -81,8 +81,7 @@ func overlapsTime(gap *shardpb.LogGap, after, through hlc.Timestamp) bool {
 
 // recordLogGap precedes the entry with firstTimestamp.
 func (state *State) recordLogGap(firstTimestamp hlc.Timestamp) {
-	if state.Rejoins.GetTimestamp(0) != state.HighestTimestamp || !version.LogGaps.IsEnabled(state.ClusterVersion) ||
-		state.Descriptor.GetShardID().IsSystem() {
+	if state.Rejoins.GetTimestamp(0) != state.HighestTimestamp || state.Descriptor.GetShardID().IsSystem() {
 		return
 	}
 	var preparedPurges []string
@@ -92,12 +91,33 @@ func (state *State) recordLogGap(firstTimestamp hlc.Timestamp) {
 		}
 	}
 	slices.Sort(preparedPurges)
-	state.LogGaps = state.LogGaps.AddGap(state.HighestTimestamp, firstTimestamp, preparedPurges)
+	gaps := &state.LogGaps
+	if !version.LogGaps.IsEnabled(state.ClusterVersion) {
+		gaps = &state.UnloggedGaps
+	}
+	*gaps = gaps.AddGap(state.HighestTimestamp, firstTimestamp, preparedPurges)
+}
+
+// ListKnownGaps returns LogGaps and UnloggedGaps.
+func (state *State) ListKnownGaps() LogGaps { return state.LogGaps.MergeGaps(state.UnloggedGaps) }
+
+// HasGapsToLog reports whether a leader should log UnloggedGaps, because the shard has their gate.
+func (state *State) HasGapsToLog() bool {
+	return len(state.UnloggedGaps) > 0 && version.LogGaps.IsEnabled(state.ClusterVersion)
+}
+
+// addLoggedGaps applies the gaps of a SetClusterVersion.
+func (state *State) addLoggedGaps(gaps LogGaps) {
+	if len(gaps) > 0 {
+		state.LogGaps, state.UnloggedGaps = state.LogGaps.MergeGaps(gaps), nil
+	}
 }
 
 // resolveInLogGaps follows the commit of prepared.
 func (state *State) resolveInLogGaps(prepared *PreparedWrite) {
-	if count := len(state.LogGaps); count > 0 && prepared.Timestamp < state.LogGaps[count-1].EndTimestamp {
-		state.LogGaps = state.LogGaps.ResolvePurge(shardpb.GetIDSuffix(prepared.Part.Id))
+	for _, gaps := range []*LogGaps{&state.LogGaps, &state.UnloggedGaps} {
+		if slices.ContainsFunc(*gaps, func(gap *shardpb.LogGap) bool { return prepared.Timestamp < gap.EndTimestamp }) {
+			*gaps = gaps.ResolvePurge(shardpb.GetIDSuffix(prepared.Part.Id))
+		}
 	}
 }

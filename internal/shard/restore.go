@@ -95,7 +95,7 @@ func (machine *Machine) finishRestore(command *shardpb.Restore) {
 	state, finished := &machine.state, &shardpb.RestoreState{Id: command.Id, IsFinished: true, Timestamp: machine.state.Restore.GetTimestamp()}
 	if state.IsRestoring() && command.Timestamp != 0 {
 		finished.Timestamp, state.FirstPointDelete, state.FirstRangeDelete = uint64(timestamp), 0, 0
-		state.LogGaps = state.LogGaps.RemoveGapsThrough(timestamp) // The restored purges are another cluster's.
+		state.LogGaps, state.UnloggedGaps = state.LogGaps.RemoveGapsThrough(timestamp), nil // The restored purges are another cluster's.
 		if !state.Restore.IsHeld {
 			state.GCThreshold = timestamp
 			state.advanceDeleteThreshold()

@@ -64,6 +64,8 @@ type State struct {
 	Rejoins Rejoins
 	// LogGaps is empty in a system shard. Split-off shards inherit it.
 	LogGaps LogGaps
+	// UnloggedGaps are those that this process has applied before their gate. They are not stored, so replicas may differ.
+	UnloggedGaps LogGaps
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
 	// Merge is nil unless the shard takes part in one.

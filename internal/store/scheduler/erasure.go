@@ -118,6 +118,9 @@ func (scheduler *Scheduler) ProposeMaintenance(local Shard, physicalTime hlc.Tim
 	}
 	if version := scheduler.clusterVersion; state.ClusterVersion < version {
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, retryFailure)
+	} else if state.HasGapsToLog() {
+		change := &shardpb.SetClusterVersion{Version: state.ClusterVersion, LogGaps: state.UnloggedGaps}
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: change}}, retryFailure)
 	}
 	// A shard without a policy collects nothing, because the first one may have holds.
 	if scheduler.proposeGCPolicy(local); state.GCPolicy == nil {
