@@ -21,15 +21,18 @@ func configureSevenMachinesWithLongHistory(parameters *parameters) {
 }
 
 func TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod(t *testing.T) {
-	for name, lateIndex := range map[string]int{"the target": 0, "the source": 1} {
+	for name, test := range map[string]struct {
+		lateIndex    int
+		deletesBound bool
+	}{"the target": {0, false}, "the source": {1, false}, "at a deleted bound": {1, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
 			source.splitAt(4)
 			shards := source.listDataShards()
 			source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
-			source.assignVoters(shards[1-lateIndex].GetShardID(), 0, 1, 2)
-			source.assignVoters(shards[lateIndex].GetShardID(), 3, 1, 2)
+			source.assignVoters(shards[1-test.lateIndex].GetShardID(), 0, 1, 2)
+			source.assignVoters(shards[test.lateIndex].GetShardID(), 3, 1, 2)
 			requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 			source.waitForCoverage(source.putKeys(1, 6))
 			source.restartOnDisks(func() { source.machines[3].powerOff(forever) })
@@ -37,11 +40,16 @@ func TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod(t *testing.T) {
 			source.failFiles("changes/") // The merged shard must write the time of the gap.
 			source.machines[3].start()
 			commit := source.putKeys(2, 7)
+			var periodTest assert.TestingT = t
+			if test.deletesBound {
+				source.commitWrite(source.makePurge("", 4))
+				periodTest = knownbug.ExpectFailure(t, "merge-breaks-backup")
+			}
 			require.Nil(t, source.tryMerge())
 			source.store.InjectError = nil
 			source.requireRestorableRows()
 			periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
-			require.Len(t, periods, 1)
+			assert.Len(periodTest, periods, 1)
 			require.Less(t, periods[0].StartTimestamp, commit)
 		})
 	}
@@ -119,4 +127,33 @@ func TestRecoveryReturnsNoExpiredReceiptAfterAHeldLogGap(t *testing.T) {
 	source.runFor(10 * time.Second)
 	source.waitForCoverage(source.putKeys(7))
 	require.False(t, source.hasReceipt(expired))
+}
+
+func TestMergedShardContinuesNoChangeFilesOfItsLostWrites(t *testing.T) {
+	t.Parallel()
+	source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
+	source.splitAt(4)
+	source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+	source.assignVoters(firstShard, 0, 1, 2)
+	rolledBackID := source.listDataShards()[1].GetShardID()
+	source.assignVoters(rolledBackID, 3, 4, 5)
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+	source.waitForCoverage(source.putKeys(1, 6))
+	oldDisks := copyDisks(source.machines[3:6])
+	source.waitForCoverage(source.putKeys(7))
+	source.failFiles("changes/") // The merged shard must write the time of the gap.
+	source.restartOnDisks(func() {
+		for index, disk := range oldDisks {
+			source.machines[3+index].disk, source.machines[3+index].isRolledBack = disk, true
+		}
+		clear(source.observed.descriptors)
+		source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
+	})
+	source.putKeys(2, 8)
+	source.assignVoters(rolledBackID, 0, 1, 2)
+	require.Nil(t, source.tryMerge())
+	source.store.InjectError = nil
+	source.runFor(30 * time.Second)
+	require.False(t, source.hasRow(source.machines[0], 7))
+	source.requireRestorableRows()
 }

@@ -12,7 +12,7 @@ and the state was `erased`, while a scan and a restore returned the rows. Anothe
 
 **Fix:** Voters that have all returned to old disks need a recovery election, whose winner logs a `rejoin` just above the end of its log. The shard now records the time from there to its next
 timestamp as a **log gap**, with the deletes that were prepared then. No purge of the shard can have committed in a gap of its true history, except one of those. So the plan gives up each purge
-in a gap, and each prepared one that the shard has not applied since. A shard keeps a gap until the cluster has erased through its end. A gap has no keys, so a merge applies it to both halves.
+in a gap, and each prepared one that the shard has not applied since. A shard keeps a gap until the cluster has erased through its end. In a plan, a gap has no keys, so a merge [applies it to both halves](idle-merge-gives-up-purges.md).
 
 Giving up the ledger's purges that an old directory lacks was rejected by argument. It misses a directory that is newer than the shard and a cluster without a repository,
 and it gives up kept purges whenever only the directory has lost its end.
@@ -24,5 +24,5 @@ Without a `recover`, the return [goes unnoticed](old-backup-undetected.md) for p
 and `internal/recovery`. On four processes, the purge was `given_up`, and the rerun removed its rows. Nine processes were recovered from disks that had been copied at staggered times under load,
 without witnesses. Before the fix, 46 of 7,618 purges that counted as kept had a row, in 7 recoveries. With it, none of 43,504 had, in 31 with four mixes of load.
 
-**Cost:** A field in the shard's metadata and in the plan: 21 bytes for each gap, at most 16 gaps, and 10 bytes for each delete that was prepared. A purge can be `given_up` needlessly if a `recover`
-follows a power loss before that time is erased, and the purge's shard has meanwhile merged with one that was down when it committed.
+**Cost:** A field in the shard's metadata and in the plan: 21 bytes for each gap, and 10 bytes for each delete that was prepared. A purge can be `given_up` needlessly if a `recover`
+follows a power loss before that time is erased, and the purge's shard has meanwhile merged with one that was idle or down when it committed.

@@ -1,0 +1,22 @@
+# A recovery gives up intact purges after a power loss and a merge with an idle shard
+
+State: open
+
+**Found by:** a model tester of the [log gaps](lost-purge-reported-erased.md). No release has it.
+
+**How it showed:** Ten purges committed on one shard while its neighbor was idle. After a power loss they merged, and a `recover` followed before that time was erased.
+The nine purges since the neighbor's last entry were `given_up`, although their rows stayed deleted.
+
+**Cause:** A gap starts at the end of its shard's log. In a plan it has no keys, so it applies to all keys of the merged shard.
+
+**Fix:** None was built. These were rejected by argument:
+
+- The former bound in the plan. A [plan is never erased](recovery-plan-keeps-bound.md), so a later purge of that key would be reported as `erased` while every node has it.
+- A later start, from the newest timestamp on the winner's disk. The voters' copies can be of different times, and the winner may have lagged, so a lost purge could count as kept.
+- The shard's ID in each receipt. It misses cross-shard purges, and a directory on old disks issues an ID again.
+
+Left to try: store the state in the receipts' rows, so that a plan can be erased. Or let the merge list the receipts in the gap that miss its keys, as `resolved_purges`.
+
+**Test:** `TestRecoveryKeepsAPurgeFromTheLogGapOfAMergedNeighbor` in `internal/simulation`, which is expected to fail. It also asserts that the plan lacks the bound.
+
+**Cost:** None.
