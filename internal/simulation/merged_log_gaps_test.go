@@ -115,13 +115,18 @@ func TestRecoveryReturnsNoExpiredReceiptAfterAHeldLogGap(t *testing.T) {
 	hold := &pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.FromKey(makeKey(1)))}
 	require.Nil(t, source.waitForCall(func(done func(*pb.Error)) { source.sendHold(hold, done) }))
 	source.shortenReceiptRetention()
-	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 40, done) })
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) {
+		requestSchedule(gateway, 0, 40, done)
+	})
 	source.waitForCoverage(source.putKeys(6))
 	source.restartOnDisks(func() {})
 	source.commitWrite(source.makePurge("held", 1))
 	expired := source.commitWrite(source.makePurge("job", 6))
 	source.runFor(time.Minute)
 	require.True(t, source.waitUntil(func() bool { return !source.hasReceipt(expired) }, 5*time.Minute))
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.PurgeSettings, *pb.Error)) { // It must not expire a second time.
+		gateway.Purges.ChangeSettings(&pb.ChangePurgeSettingsRequest{ReceiptRetentionSeconds: 3600}, "", done)
+	})
 	source.restartOnDisks(func() {})
 	source.recoverAmong(source.listRunning())
 	source.runFor(10 * time.Second)
