@@ -65,7 +65,7 @@ The log also released an early target one segment at a time, and now treats it a
 A short history for the directory at all times was rejected, because its paged reads and retries rely on it.
 
 With `--history 6s`, `--erasure-deadline 22s` and three bounds in the span, three purges on five local nodes took 16.8 to 17.8 s. With 0.8.0 they took 20.8 to 23.3 s.
-Spans with many more bounds were not measured.
+Spans with hundreds of bounds [took longer](bugs/many-bounds-miss-deadline.md).
 
 ## What testing found
 

@@ -44,6 +44,8 @@ type Balancer struct {
 	remainingPromptRuns int
 	// These count the calls in progress.
 	offerCount, evacuationCount int
+	// pendingRetryCount counts the timers of scheduleBoundRetry.
+	pendingRetryCount int
 }
 
 // New returns a Balancer that reads the request rates in meter, and records its splits and transfers there.

@@ -26,6 +26,8 @@ const (
 	conflictRetryInterval = time.Second
 	offerInterval         = 10 * time.Second
 	maxOfferCount         = 16
+	// boundRetryStep is the mean time between a node's repeated offers for purged bounds.
+	boundRetryStep = 5 * time.Millisecond
 )
 
 // Merger runs merges.
@@ -62,22 +64,72 @@ func (balancer *Balancer) offerMerges(shards []store.ReplicaInfo) {
 			offerIfSmall()
 			continue
 		}
-		usage.nextOfferTime = now + offerInterval
-		balancer.options.Merger.PlanBoundaryRemoval(id, int(balancer.options.SplitBytes/sourceSizeMargin), func(split merge.Split, isDue bool) {
-			usage.nextOfferTime = 0
-			// Continuous trims move a boundary at most once for each step of the GC threshold.
-			switch {
-			case !isDue:
-				offerIfSmall()
-			case split.Key == nil:
-				balancer.sendOffer(source, usage, mergepb.Reason_REASON_PURGED_BOUNDARY)
-			case source.Boundary.IsManual:
-				balancer.startSplit(id, split, SplitByCommand)
-			default:
-				balancer.startSplit(id, split, splitByPurge)
-			}
-		})
+		balancer.removeBound(source, usage, offerIfSmall)
 	}
+}
+
+// removeBound takes the next step that removes the marked start key of source, or calls onNotDue.
+func (balancer *Balancer) removeBound(source store.ReplicaInfo, usage *shardUsage, onNotDue func()) {
+	id := source.Descriptor.GetShardID()
+	usage.nextOfferTime = balancer.options.Clock.GetMonotonicTime() + offerInterval
+	balancer.options.Merger.PlanBoundaryRemoval(id, int(balancer.options.SplitBytes/sourceSizeMargin), func(split merge.Split, isDue bool) {
+		usage.nextOfferTime = 0
+		// Continuous trims move a boundary at most once for each step of the GC threshold.
+		switch {
+		case !isDue:
+			usage.boundRetryCount = 0
+			onNotDue()
+		case split.Key == nil:
+			balancer.sendOffer(source, usage, mergepb.Reason_REASON_PURGED_BOUNDARY)
+		case source.Boundary.IsManual:
+			balancer.startSplit(id, split, SplitByCommand)
+		default:
+			balancer.startSplit(id, split, splitByPurge)
+		}
+	})
+}
+
+// scheduleBoundRetry repeats removeBound without waiting for Run, whose offers all arrive at once and so refuse each other.
+// The delay grows with the node's pending retries, which limits their rate, and with the shard's past ones, because a conflict may last.
+// From conflictRetryInterval on, Run repeats the offer.
+func (balancer *Balancer) scheduleBoundRetry(id identity.ShardID, usage *shardUsage) {
+	options := &balancer.options
+	meanDelay := time.Duration(1+balancer.pendingRetryCount+usage.boundRetryCount) * boundRetryStep
+	if meanDelay >= conflictRetryInterval {
+		balancer.delayOffer(usage)
+		return
+	}
+	balancer.pendingRetryCount++
+	usage.boundRetryCount++
+	nextOfferTime := options.Clock.GetMonotonicTime() + offerInterval
+	usage.nextOfferTime = nextOfferTime
+	options.Clock.Schedule(balancer.drawRetryDelay(meanDelay), func() {
+		balancer.pendingRetryCount--
+		if usage.nextOfferTime != nextOfferTime { // Another attempt has replaced this one.
+			return
+		}
+		usage.nextOfferTime = 0
+		if balancer.meter.shards[id] != usage || options.Store.FindReplica(id) == nil {
+			return
+		}
+		switch source := options.Store.DescribeReplica(id); {
+		case !source.IsLeader:
+		case !balancer.isUnsettled(source):
+			balancer.removeBound(source, usage, func() {})
+		case options.Merger.IsMerging(id):
+			balancer.scheduleBoundRetry(id, usage)
+		}
+	})
+}
+
+// delayOffer leaves the next offer to Run.
+func (balancer *Balancer) delayOffer(usage *shardUsage) {
+	usage.nextOfferTime = balancer.options.Clock.GetMonotonicTime() + balancer.drawRetryDelay(conflictRetryInterval)
+}
+
+// drawRetryDelay separates neighbors that have refused each other.
+func (balancer *Balancer) drawRetryDelay(mean time.Duration) time.Duration {
+	return time.Duration(balancer.options.Random.Int64N(int64(2 * mean)))
 }
 
 // examineMovingShards clears the marks of the bounds that stay. A move excludes splits and merges, and each mark delays erasure.
@@ -102,8 +154,12 @@ func (balancer *Balancer) sendOffer(source store.ReplicaInfo, usage *shardUsage,
 	offer.RequestRate = usage.peakRate
 	usage.nextOfferTime = options.Clock.GetMonotonicTime() + offerInterval
 	options.Merger.SendOffer(offer, func(failure *pb.Error) {
-		if failure.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT { // The jitter separates neighbors that have refused each other.
-			usage.nextOfferTime = options.Clock.GetMonotonicTime() + time.Duration(options.Random.Int64N(int64(2*conflictRetryInterval)))
+		switch {
+		case failure.GetCode() != pb.ErrorCode_ERROR_CODE_CONFLICT:
+		case reason == mergepb.Reason_REASON_PURGED_BOUNDARY:
+			balancer.scheduleBoundRetry(id, usage)
+		default:
+			balancer.delayOffer(usage)
 		}
 	})
 }

@@ -41,6 +41,8 @@ type shardUsage struct {
 	isExpected bool
 	// nextOfferTime delays the next offer of the shard for a merge.
 	nextOfferTime time.Duration
+	// boundRetryCount counts the retries since the removal of the shard's start key became due.
+	boundRetryCount int
 	// reported is what the service knows, or nil.
 	reported *directorypb.ShardUsage
 }

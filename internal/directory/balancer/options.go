@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/requestsample"
@@ -24,6 +25,7 @@ type Store interface {
 	GetWeightedRequestCount(id identity.ShardID) uint64
 	FindSplitKey(id identity.ShardID, done func(key []byte))
 	GetLoadSplitKey(id identity.ShardID) []byte
+	FindReplica(id identity.ShardID) *replica.Replica
 	DescribeReplica(id identity.ShardID) store.ReplicaInfo
 	SplitWithBoundary(id identity.ShardID, keys [][]byte, childIDs []identity.ShardID, boundary *shardpb.Boundary, done func(*pb.Error))
 	PrepareToLead(ids []identity.ShardID, done func())
