@@ -18,7 +18,7 @@ and for each earlier retry of the shard. Once that reaches 1 s, the periodic run
 | 500 shards, five nodes on three cores of a loaded machine | 33.3 and 41.4 s | 22.1 to 27.2 s in three runs |
 | 150 shards in the simulation, with a deadline of 23 s | 26.8 to 31.1 s on 3 seeds | 16.0 to 18.3 s on 13 seeds |
 
-**What remains:** The merges still take time in proportion to their number: those five nodes finished about 100 a second. Thousands of bounds, or slow disks, can therefore exceed
+**What remains:** The merges still take time in proportion to their number: those five nodes finished 70 to 100 a second, and erased 1,000 shards after 36.3 s. That many bounds, or fewer on slow disks, can therefore exceed
 a deadline of under a minute. A merge that is given up is also offered again only after 10 s, because each attempt may refuse cross-shard writes.
 Left to try: merge many empty shards in one step, which changes the protocol.
 
