@@ -21,6 +21,7 @@ These were reasoned, not measured.
 ## The design
 
 1. A replica whose start key is marked keeps its node's part of each erasure round below the purge, for its span and the previous shard's.
+   That of [a lost shard](bugs/lost-shard-bound-blocks-erasure.md) does so only for its span.
 2. The merge turns the mark into a `RemovedBound`: the purge's timestamp and that of the merge, without a key. Children inherit it.
 3. Each replica of the merged shard erases early, through its GC threshold. It then stores the later tombstones with their fragments joined, and rewrites its manifest.
 4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the [system history](#the-second-history), every node truncates its log and erases its

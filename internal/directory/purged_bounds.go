@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -116,8 +117,12 @@ func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
 		!version.RemovedBounds.IsEnabled(state.ClusterVersion) || state.IsStartKeyStoredByRule(pass.options.Store.Erasure.GetPolicy()) {
 		return
 	}
-	previous := pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span
-	pass.builder.AddSpan(keyspan.Span{Start: previous.Start, End: span.End}, commit-1) // The stored watermarks must not have the bound either.
+	// The stored watermarks must not have the bound either, so the previous shard gets the same limit. The bound of a lost shard
+	// stays for good, and is the prefix of no key of the previous shard.
+	if !slices.ContainsFunc(pass.options.Store.Scheduler.LostSpans, func(lost keyspan.Span) bool { return lost.ContainsKey(span.Start) }) {
+		span.Start = pass.options.Routes.FindEdge(keyspan.Span{End: span.Start}, true).Span.Start
+	}
+	pass.builder.AddSpan(span, commit-1)
 	if !local.IsLeader() && commit <= state.GCThreshold && pass.builder.IsLagging(commit) {
 		pass.Merges.ReportBoundaryMark(state)
 	}

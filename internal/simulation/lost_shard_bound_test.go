@@ -35,11 +35,35 @@ func TestMarkedBoundOfALostShardDelaysNoErasureInThePreviousShard(t *testing.T) 
 	}
 
 	survivor.kill(time.Millisecond)
-	expectation := knownbug.ExpectFailure(t, "lost-shard-bound-blocks-erasure")
 	for range 20 {
-		assert.Equal(expectation, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
+		require.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
 		require.NotEqual(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(boundReceipt).State, "the start key remains")
 		scenario.runFor(time.Second)
 	}
 	require.NoError(t, scenario.failure)
+}
+
+func TestPurgedBoundAfterALostShardIsErased(t *testing.T) {
+	t.Parallel()
+	const boundKey = lostShardKey + 1
+	scenario, gateway, _ := recoverWithoutOneMajority(t, func(scenario *scenario) {
+		scenario.splitAt(boundKey)
+		scenario.runFor(time.Second)
+		scenario.assignVoters(scenario.machines[0].node.Routes.Find(makeKey(boundKey)).Shard.GetShardID(), 0, 1, 2)
+		scenario.servePut(scenario.machines[0], boundKey)
+		scenario.checkpointAllShards()
+		scenario.mergesAutomatically = true
+	})
+	scenario.runFor(10 * time.Second)
+	require.Nil(t, scenario.tryFinishRecovery(gateway))
+	scenario.requireErasure(scenario.purgeKeys(boundKey+1, boundKey+2)) // It does not cover the bound.
+
+	receipt := scenario.purgeKeys(boundKey, boundKey+1)
+	scenario.runFor(4 * scenario.erasureDeadline)
+	isErased := scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED
+	if isErased {
+		require.NotEqual(t, makeKey(boundKey), gateway.node.Routes.Find(makeKey(boundKey)).Shard.Start)
+	}
+	require.NoError(t, scenario.failure)
+	assert.True(knownbug.ExpectFailure(t, "lost-shard-keeps-next-bound"), isErased)
 }

@@ -1,6 +1,6 @@
 # A recent deletion in a lost shard keeps the purges of the previous shard from becoming erased
 
-State: open
+State: fixed
 
 **Found by:** a model tester of restores and recoveries, on real processes. Release 0.11.0 has it too.
 
@@ -10,4 +10,11 @@ State: open
 **Cause:** The deletion [marks the shard's start key](../purged-bounds.md). A replica with a mark limits the watermark of its own span and of the previous shard, so that the stored
 watermarks get no step at that key. Only a leader clears the mark, and a lost shard never has one. The fix for [its log](lost-shard-replica-blocks-erasure.md) missed this limit.
 
-**Test:** `TestMarkedBoundOfALostShardDelaysNoErasureInThePreviousShard` in `internal/simulation`, which is expected to fail.
+**Fix:** The mark of a lost shard limits only that shard's span. `erased` stays true for keys: every key with the start key as a prefix sorts at or after it, so none is in the
+previous shard, and a purge that covers the start key overlaps the span that keeps its limit. The step in the watermarks adds only a key that the shard's descriptor keeps for good.
+If a later recovery revives the shard and the bound is merged away, the step is that of [a known bug](known-bound-in-watermarks.md), by reading.
+The bound at the lost shard's other end is [a separate bug](lost-shard-keeps-next-bound.md).
+
+**Test:** `TestMarkedBoundOfALostShardDelaysNoErasureInThePreviousShard` in `internal/simulation`. It also searches the disks for the purged key and value.
+
+**Cost:** A search of the lost spans for each marked replica. No format changes.
