@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+func (isolated *isolatedShard) findLeadingVoter() *machine {
+	index := slices.IndexFunc(isolated.voters, func(voter *machine) bool { return voter.process != nil && voter.countDataLeaderships() > 0 })
+	require.GreaterOrEqual(isolated.t, index, 0)
+	return isolated.voters[index]
+}
+
+func (isolated *isolatedShard) moveLeadership() {
+	next := (slices.Index(isolated.voters, isolated.findLeadingVoter()) + 1) % len(isolated.voters)
+	isolated.transferLeader(firstShard+1, isolated.voters[next])
+	isolated.runFor(time.Second)
+}
+
+// stopLeaderAfterItsReport makes the followers miss the time in which the directory is reachable and the offset cannot be removed.
+func (isolated *isolatedShard) stopLeaderAfterItsReport(duration time.Duration) {
+	leader := isolated.findLeadingVoter()
+	for _, voter := range isolated.voters {
+		if voter != leader {
+			voter.kill(duration + 15*time.Second)
+		}
+	}
+	isolated.setDirectoryBlocked(false)
+	isolated.runFor(duration)
+	leader.powerOff(time.Hour)
+	isolated.runFor(20 * time.Second)
+}
+
+func TestLoggedOffsetOfRightClocksDelaysNoRow(t *testing.T) {
+	t.Parallel()
+	const keep, interval, bug = 2 * time.Minute, 45 * time.Second, "stored-offset-delays-retention"
+	for name, test := range map[string]struct {
+		inject  func(*isolatedShard)
+		openBug string
+	}{
+		"two failovers": {openBug: bug, inject: func(isolated *isolatedShard) {
+			isolated.moveLeadership()
+			isolated.runFor(interval)
+			isolated.moveLeadership()
+		}},
+		"failover after a report": {openBug: bug, inject: func(isolated *isolatedShard) { isolated.stopLeaderAfterItsReport(interval) }},
+		"all voters reboot before a report": {openBug: bug, inject: func(isolated *isolatedShard) {
+			isolated.runFor(interval)
+			isolated.rebootVoters()
+		}},
+		"five boots": {openBug: bug, inject: func(isolated *isolatedShard) {
+			for range 2 {
+				isolated.moveLeadership()
+				isolated.putKey(isolated.keyIndex+1, 1)
+			}
+			for range 2 {
+				leader := isolated.findLeadingVoter()
+				leader.powerOff(time.Second)
+				isolated.runFor(5 * time.Second)
+				isolated.transferLeader(firstShard+1, leader)
+				isolated.putKey(isolated.keyIndex+1, 1)
+			}
+			isolated.runFor(interval)
+			isolated.moveLeadership()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			isolated := startIsolatedShard(t, keep)
+			isolated.setRetention(1, 2, keep)
+			writeTime := isolated.getTime()
+			isolated.putKey(1, 1)
+			isolated.setDirectoryBlocked(true)
+			isolated.killVoters()
+			isolated.runFor(10 * time.Second)
+			isolated.putKey(isolated.keyIndex+1, 1)
+			require.Positive(t, isolated.countLoggedOffsets())
+			isolated.runFor(time.Second)
+			test.inject(isolated)
+			isolated.setDirectoryBlocked(false)
+			isolated.runFor(writeTime + keep - isolated.getTime())
+			require.Empty(t, isolated.history.retention.purges)
+			require.Zero(t, isolated.countLoggedOffsets())
+			isolated.runFor(maxRetentionLag)
+			var reporter assert.TestingT = t
+			if test.openBug != "" {
+				reporter = knownbug.ExpectFailure(t, test.openBug)
+			}
+			assert.Len(reporter, isolated.history.retention.purges, 1)
+			isolated.runFor(keep)
+			require.Len(t, isolated.history.retention.purges, 1)
+		})
+	}
+}
