@@ -30,9 +30,11 @@ type ClockHistory struct {
 	// Both fields ascend.
 	Offsets []*ClockOffset `protobuf:"bytes,2,rep,name=offsets,proto3" json:"offsets,omitempty"`
 	// The last one is the newest. A request has only the sender's, and a response none.
-	Boots         []*BootOrigin `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Boots []*BootOrigin `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
+	// From cluster version 6, at most one for each boot that has logged an offset in a shard. A response has none.
+	UptimeReadings []*UptimeReading `protobuf:"bytes,4,rep,name=uptime_readings,json=uptimeReadings,proto3" json:"uptime_readings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClockHistory) Reset() {
@@ -82,6 +84,13 @@ func (x *ClockHistory) GetOffsets() []*ClockOffset {
 func (x *ClockHistory) GetBoots() []*BootOrigin {
 	if x != nil {
 		return x.Boots
+	}
+	return nil
+}
+
+func (x *ClockHistory) GetUptimeReadings() []*UptimeReading {
+	if x != nil {
+		return x.UptimeReadings
 	}
 	return nil
 }
@@ -194,22 +203,89 @@ func (x *BootOrigin) GetElapsedTime() int64 {
 	return 0
 }
 
+// UptimeReading dates the offsets that shards have logged in a boot's uptime, up to this uptime. It never advances the elapsed time.
+type UptimeReading struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Uptime int64                  `protobuf:"varint,2,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// An elapsed time at which the machine had reached that uptime.
+	ElapsedTime   int64 `protobuf:"zigzag64,3,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UptimeReading) Reset() {
+	*x = UptimeReading{}
+	mi := &file_internal_purge_purgepb_clock_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UptimeReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UptimeReading) ProtoMessage() {}
+
+func (x *UptimeReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_purge_purgepb_clock_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UptimeReading.ProtoReflect.Descriptor instead.
+func (*UptimeReading) Descriptor() ([]byte, []int) {
+	return file_internal_purge_purgepb_clock_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UptimeReading) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *UptimeReading) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *UptimeReading) GetElapsedTime() int64 {
+	if x != nil {
+		return x.ElapsedTime
+	}
+	return 0
+}
+
 var File_internal_purge_purgepb_clock_history_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_clock_history_proto_rawDesc = "" +
 	"\n" +
-	"*internal/purge/purgepb/clock_history.proto\x12\x11tidemark.purge.v1\"\xa0\x01\n" +
+	"*internal/purge/purgepb/clock_history.proto\x12\x11tidemark.purge.v1\"\xeb\x01\n" +
 	"\fClockHistory\x12!\n" +
 	"\felapsed_time\x18\x01 \x01(\x03R\velapsedTime\x128\n" +
 	"\aoffsets\x18\x02 \x03(\v2\x1e.tidemark.purge.v1.ClockOffsetR\aoffsets\x123\n" +
-	"\x05boots\x18\x03 \x03(\v2\x1d.tidemark.purge.v1.BootOriginR\x05boots\"@\n" +
+	"\x05boots\x18\x03 \x03(\v2\x1d.tidemark.purge.v1.BootOriginR\x05boots\x12I\n" +
+	"\x0fuptime_readings\x18\x04 \x03(\v2 .tidemark.purge.v1.UptimeReadingR\x0euptimeReadings\"@\n" +
 	"\vClockOffset\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\"H\n" +
 	"\n" +
 	"BootOrigin\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12!\n" +
-	"\felapsed_time\x18\x02 \x01(\x12R\velapsedTimeB4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
+	"\felapsed_time\x18\x02 \x01(\x12R\velapsedTime\"c\n" +
+	"\rUptimeReading\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x16\n" +
+	"\x06uptime\x18\x02 \x01(\x03R\x06uptime\x12!\n" +
+	"\felapsed_time\x18\x03 \x01(\x12R\velapsedTimeB4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
 
 var (
 	file_internal_purge_purgepb_clock_history_proto_rawDescOnce sync.Once
@@ -223,20 +299,22 @@ func file_internal_purge_purgepb_clock_history_proto_rawDescGZIP() []byte {
 	return file_internal_purge_purgepb_clock_history_proto_rawDescData
 }
 
-var file_internal_purge_purgepb_clock_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_purge_purgepb_clock_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_purge_purgepb_clock_history_proto_goTypes = []any{
-	(*ClockHistory)(nil), // 0: tidemark.purge.v1.ClockHistory
-	(*ClockOffset)(nil),  // 1: tidemark.purge.v1.ClockOffset
-	(*BootOrigin)(nil),   // 2: tidemark.purge.v1.BootOrigin
+	(*ClockHistory)(nil),  // 0: tidemark.purge.v1.ClockHistory
+	(*ClockOffset)(nil),   // 1: tidemark.purge.v1.ClockOffset
+	(*BootOrigin)(nil),    // 2: tidemark.purge.v1.BootOrigin
+	(*UptimeReading)(nil), // 3: tidemark.purge.v1.UptimeReading
 }
 var file_internal_purge_purgepb_clock_history_proto_depIdxs = []int32{
 	1, // 0: tidemark.purge.v1.ClockHistory.offsets:type_name -> tidemark.purge.v1.ClockOffset
 	2, // 1: tidemark.purge.v1.ClockHistory.boots:type_name -> tidemark.purge.v1.BootOrigin
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: tidemark.purge.v1.ClockHistory.uptime_readings:type_name -> tidemark.purge.v1.UptimeReading
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_purge_purgepb_clock_history_proto_init() }
@@ -250,7 +328,7 @@ func file_internal_purge_purgepb_clock_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_purge_purgepb_clock_history_proto_rawDesc), len(file_internal_purge_purgepb_clock_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
