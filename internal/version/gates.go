@@ -149,14 +149,16 @@ var GatedFields = map[string]Gate{
 	"tidemark.shard.v1.AdvanceGC.keeps_versions":             SuspendedGC,
 	"tidemark.shard.v1.PendingWrite.value_hash":              DecidedWriteKeys,
 
-	"tidemark.shard.v1.Metadata.log_gaps":     LogGaps,
-	"tidemark.recovery.v1.ShardPlan.log_gaps": LogGaps,
+	"tidemark.shard.v1.SetClusterVersion.log_gaps": LogGaps,
+	"tidemark.shard.v1.Metadata.log_gaps":          LogGaps,
+	"tidemark.recovery.v1.ShardPlan.log_gaps":      LogGaps,
 
 	"tidemark.purge.v1.Claim.key_cutoff": NameCutoffs,
 	"tidemark.shard.v1.Receipt.has_puts": PartialBatches,
 
 	"tidemark.shard.v1.Command.change_clock_offsets": LoggedClockOffsets,
 	"tidemark.shard.v1.Metadata.clock_offsets":       LoggedClockOffsets,
+	"tidemark.purge.v1.ClockHistory.uptime_readings": LoggedClockOffsets,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
