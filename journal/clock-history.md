@@ -39,7 +39,10 @@ The entry covers the writes of 2 s. It commits before them, so it is as durable 
 | The offset's clock | Logged by a node that | Imported by |
 |---|---|---|
 | The elapsed time | Has reported since its start | Every replica, exactly |
-| The machine's uptime | Has not | A leader on the same boot, exactly. Any other leader counts the last logged write as just made. |
+| The machine's uptime | Has not | A leader on the same boot, exactly. Any other leader dates it by an uptime reading. |
+
+An **uptime reading** states that a boot had reached an uptime by some time. Each replica makes one when it first sees an offset, and reports it. The setting keeps the newest 64, one for each boot.
+A reading ages like an observation, and dates no later uptime. A leader waits for the setting before it imports another boot's offset. Beyond 32 clocks in a shard, the first offsets lose theirs, and count as just made.
 
 An import adds the offset to the node's own observations, which reach the setting as usual. The leader then removes it from the shard. It begins no search before the import.
 
@@ -49,6 +52,7 @@ An import adds the offset to the node's own observations, which reach the settin
 | Timestamps that keep their rate until the step is stored | A fast monotonic clock would stamp ahead, and a node that starts without the directory has no rate to keep. |
 | Refusing the writes | Every outage of the directory would stop all shards. |
 | Logging only the first unreported timestamp | With right clocks, an outage of the directory and a change of leader would delay all retention by that outage. |
+| Counting another boot's offset as just made at each election | [Right clocks then delayed all retention](bugs/stored-offset-delays-retention.md). |
 | Imports by leaders only, the first attempt | A follower that is cut off from the directory could lead after the removal, and removed a young row. |
 | Comparing with the setting's lowest current offset | A reported step then logged nothing, with the same effect, on one seed of eleven. |
 

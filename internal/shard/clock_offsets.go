@@ -10,6 +10,8 @@ import (
 
 const (
 	maxClockOffsetCount = 4
+	// maxClockCount allows for several boots of each voter, because no replica can date an offset that has lost its clock.
+	maxClockCount = 32
 	// maxJoinedClockRise keeps a low offset apart from later, higher ones. It could otherwise not be removed while writes renew those.
 	maxJoinedClockRise = time.Second
 )
@@ -21,15 +23,15 @@ func (state *State) applyChangeClockOffsets(command *shardpb.ChangeClockOffsets)
 	state.addClockOffsets(command.GetAdded())
 }
 
-// addClockOffsets joins all offsets of a clock if there are more than maxClockOffsetCount. If that does not suffice, the first ones
+// addClockOffsets joins all offsets of a clock if there are more than maxClockOffsetCount. Beyond maxClockCount, the first ones
 // lose their clocks. Both can only make rows count as younger.
 func (state *State) addClockOffsets(added []*shardpb.ClockOffset) {
 	offsets := joinClockOffsets(slices.Concat(state.ClockOffsets, added), maxJoinedClockRise)
 	if len(offsets) > maxClockOffsetCount {
 		offsets = joinClockOffsets(offsets, math.MaxInt64)
 	}
-	if len(offsets) > maxClockOffsetCount {
-		for index, next := range offsets[:len(offsets)-maxClockOffsetCount+1] {
+	if len(offsets) > maxClockCount {
+		for index, next := range offsets[:len(offsets)-maxClockCount+1] {
 			offsets[index] = &shardpb.ClockOffset{Offset: next.Offset + next.Time}
 		}
 		offsets = joinClockOffsets(offsets, math.MaxInt64)

@@ -23,13 +23,13 @@ func TestClockOffsetIsRemovedOnlyIfUnchanged(t *testing.T) {
 
 func TestExcessClockOffsetsKeepTheLowestTimestamp(t *testing.T) {
 	state := new(State)
-	for index := range int64(10) {
-		state.addClockOffsets([]*shardpb.ClockOffset{{BootId: uint64(index + 1), Offset: 100 + index, Time: 7}})
-		require.LessOrEqual(t, len(state.ClockOffsets), maxClockOffsetCount)
+	var added []*shardpb.ClockOffset
+	for index := range int64(maxClockCount + 6) {
+		added = append(added, &shardpb.ClockOffset{BootId: uint64(index + 1), Offset: 100 + index, Time: 7})
+		state.addClockOffsets(added[index:])
+		require.LessOrEqual(t, len(state.ClockOffsets), maxClockCount)
 	}
-	require.Equal(t, []*shardpb.ClockOffset{
-		{Offset: 107}, {BootId: 8, Offset: 107, Time: 7}, {BootId: 9, Offset: 108, Time: 7}, {BootId: 10, Offset: 109, Time: 7},
-	}, state.ClockOffsets)
+	require.Equal(t, append([]*shardpb.ClockOffset{{Offset: 107}}, added[7:]...), state.ClockOffsets)
 }
 
 func TestHigherClockOffsetsRenewNoLowOneUntilTheListIsFull(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -37,40 +38,46 @@ func (isolated *isolatedShard) stopLeaderAfterItsReport(duration time.Duration) 
 	isolated.runFor(20 * time.Second)
 }
 
+// moveLeadershipAfterBoots writes until bootCount boots have logged an offset, and moves the leadership after duration.
+func (isolated *isolatedShard) moveLeadershipAfterBoots(bootCount int, duration time.Duration) {
+	for range 2 {
+		isolated.moveLeadership()
+		isolated.putKey(isolated.keyIndex+1, 1)
+	}
+	for range bootCount - len(isolated.voters) {
+		leader := isolated.findLeadingVoter()
+		leader.powerOff(time.Second)
+		isolated.runFor(5 * time.Second)
+		isolated.transferLeader(firstShard+1, leader)
+		isolated.putKey(isolated.keyIndex+1, 1)
+	}
+	isolated.runFor(duration)
+	isolated.moveLeadership()
+}
+
 func TestLoggedOffsetOfRightClocksDelaysNoRow(t *testing.T) {
 	t.Parallel()
-	const keep, interval, bug = 2 * time.Minute, 45 * time.Second, "stored-offset-delays-retention"
+	const defaultKeep, interval, bug = 100 * time.Second, 45 * time.Second, "stored-offset-delays-retention"
 	for name, test := range map[string]struct {
 		inject  func(*isolatedShard)
 		openBug string
+		keep    time.Duration
 	}{
-		"two failovers": {openBug: bug, inject: func(isolated *isolatedShard) {
+		"two failovers": {inject: func(isolated *isolatedShard) {
 			isolated.moveLeadership()
 			isolated.runFor(interval)
 			isolated.moveLeadership()
 		}},
-		"failover after a report": {openBug: bug, inject: func(isolated *isolatedShard) { isolated.stopLeaderAfterItsReport(interval) }},
+		"failover after a report": {inject: func(isolated *isolatedShard) { isolated.stopLeaderAfterItsReport(interval) }},
 		"all voters reboot before a report": {openBug: bug, inject: func(isolated *isolatedShard) {
 			isolated.runFor(interval)
 			isolated.rebootVoters()
 		}},
-		"five boots": {openBug: bug, inject: func(isolated *isolatedShard) {
-			for range 2 {
-				isolated.moveLeadership()
-				isolated.putKey(isolated.keyIndex+1, 1)
-			}
-			for range 2 {
-				leader := isolated.findLeadingVoter()
-				leader.powerOff(time.Second)
-				isolated.runFor(5 * time.Second)
-				isolated.transferLeader(firstShard+1, leader)
-				isolated.putKey(isolated.keyIndex+1, 1)
-			}
-			isolated.runFor(interval)
-			isolated.moveLeadership()
-		}},
+		"5 boots":  {inject: func(isolated *isolatedShard) { isolated.moveLeadershipAfterBoots(5, interval) }},
+		"33 boots": {openBug: bug, keep: 5 * time.Minute, inject: func(isolated *isolatedShard) { isolated.moveLeadershipAfterBoots(33, interval) }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			keep := cmp.Or(test.keep, defaultKeep)
 			isolated := startIsolatedShard(t, keep)
 			isolated.setRetention(1, 2, keep)
 			writeTime := isolated.getTime()
@@ -86,7 +93,7 @@ func TestLoggedOffsetOfRightClocksDelaysNoRow(t *testing.T) {
 			isolated.runFor(writeTime + keep - isolated.getTime())
 			require.Empty(t, isolated.history.retention.purges)
 			require.Zero(t, isolated.countLoggedOffsets())
-			isolated.runFor(maxRetentionLag)
+			isolated.runFor(keep / 10) // The promised lag.
 			var reporter assert.TestingT = t
 			if test.openBug != "" {
 				reporter = knownbug.ExpectFailure(t, test.openBug)

@@ -74,6 +74,8 @@ func TestRowThatIsWrittenWithoutTheDirectoryAgesInElapsedTime(t *testing.T) {
 		isolated.runFor(3 * time.Second)
 		isolated.putKey(isolated.keyIndex+1, 1)
 	}
+	failOver := func(isolated *isolatedShard) { isolated.runFor(keep / 4); isolated.moveLeadership() }
+	reportAndStop := func(isolated *isolatedShard) { isolated.stopLeaderAfterItsReport(keep / 4) }
 	for name, test := range map[string]struct{ beforeWrite, afterWrite faults }{
 		"right clocks":                    {faults{block, wait}, faults{wait, reboot}},
 		"right clocks after a start":      {faults{block, kill, wait}, faults{wait}},
@@ -81,6 +83,8 @@ func TestRowThatIsWrittenWithoutTheDirectoryAgesInElapsedTime(t *testing.T) {
 		"leader never returns":            {faults{block, stepBack, wait}, faults{stopLeader}},
 		"step is reported before the cut": {faults{stepBack, wait, kill, wait, block, wait}, faults{kill}},
 		"start without the directory":     {faults{block, kill, stepBack, wait}, faults{kill}},
+		"start, and two failovers":        {faults{block, kill, stepBack, wait}, faults{correctClocks, failOver, failOver}},
+		"start, report and failover":      {faults{block, kill, stepBack, wait}, faults{reportAndStop}},
 		"start, and reboot":               {faults{block, reboot, stepBack, wait}, faults{reboot}},
 		"return before the restart":       {faults{block, stepBack, wait}, faults{correctClocks, writeOtherKey, kill, writeOtherKey, reboot}},
 	} {

@@ -1,6 +1,6 @@
-# With right clocks, a logged offset delays all retention at a later election
+# With right clocks, a logged offset delayed all retention at a later election
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of the fix of [unreported-clock-step-removes-young-rows](unreported-clock-step-removes-young-rows.md), which caused it. No release has it.
 
@@ -10,4 +10,20 @@ or after the writer had reported to the directory. The rows of another shard wer
 **Cause:** An offset in a machine's uptime stays in the shard until a leader commits its removal, which needs both quorums. Each new leader on another machine took it as just made,
 and reported that as a step backwards.
 
-**Test:** `TestLoggedOffsetOfRightClocksDelaysNoRow` in `internal/simulation`.
+**Fix:** Each replica records when it first saw an offset, which bounds the time of its writes, and reports that [uptime reading](../clock-history.md#writes-without-the-directory).
+A new leader uses the earliest bound of its own readings and the setting's. A shard keeps the offsets of 32 clocks apart, instead of four.
+
+**Remaining:** Both cases only delay removals, for one `--keep`.
+
+| Trigger | Delay | Reason |
+|---|---|---|
+| The new leader has restarted since the write, or was down, and no replica that saw the write earlier has reported | From the write until that leader's process first had it | The same logs result from a recent write with low clocks. Dating it earlier could remove a young row. |
+| Over 32 boots log offsets in one shard before it reaches the directory | From the first write until the last election | The first offsets lose their clocks. No reading can date the result, because later writes can join it without changing it. |
+
+The second could be fixed by a leader that logs old offsets again in its own clock. That was not tried.
+
+**Test:** `TestLoggedOffsetOfRightClocksDelaysNoRow` in `internal/simulation`, with an expected failure for each remaining case. The cases `start, and two failovers` and `start, report and failover` of
+`TestRowThatIsWrittenWithoutTheDirectoryAgesInElapsedTime` check that no row goes early.
+
+**Cost:** A field of the setting `clock_history` and of the reports, from cluster version 6. The setting has up to 64 readings of about 30 bytes, and is written when one is new.
+A leader imports another boot's offset 2 s after it has first read the setting, so a backup file with a low timestamp is unprotected for that much longer.

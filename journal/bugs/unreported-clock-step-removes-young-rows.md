@@ -19,5 +19,4 @@ of its voters, or if a merge brings it into a search that began before its offse
 **Test:** `TestUnreportedStepBackwardsRemovesNoYoungRow` and `logged_clock_offsets_test.go` in `internal/simulation`, and `clock_offsets_test.go` in `internal/shard`.
 
 **Cost:** A command and a field of the metadata. A shard that takes writes without the directory, as just after a start, or with a clock over 750 ms below that of the directory's leader, logs one more entry every 2 s, or every 750 ms while
-timestamps stand still, and one afterwards. A healthy shard logs none. If a node starts, logs a write before it reaches the directory, and loses the leadership or reboots before that offset is stored,
-nobody can tell that write's age from wrong clocks. All retention is then late for one `--keep`, by the time from that write until the next leader is ready.
+timestamps stand still, and one afterwards. A healthy shard logs none. A write that a node logs before it first reaches the directory can [delay all retention](stored-offset-delays-retention.md).

@@ -86,6 +86,8 @@ type estimator struct {
 	// firstWriteTime is that of the first write after inherited, or zero.
 	firstWriteTime time.Duration
 	reportedBoots  []reportedBoot
+	// localReadings date the offsets of the node's replicas. It has received reportedReadings as the directory's leader.
+	localReadings, reportedReadings []uptimeReading
 
 	// leaderOrigin is the leader's elapsed time at monotonic time zero. It was last confirmed at contactTime, unless that is zero.
 	leaderOrigin, contactTime time.Duration
@@ -158,6 +160,7 @@ func (estimator *estimator) setLeaderOrigin(origin, now time.Duration) {
 func (estimator *estimator) newRequest(now time.Duration) *purgepb.ClockHistory {
 	origin := estimator.leaderOrigin
 	request := encodeHistory(estimator.local.shiftTime(origin), origin+now)
+	request.UptimeReadings = encodeReadings(estimator.localReadings, origin)
 	if estimator.boot.ID != 0 {
 		request.Boots = []*purgepb.BootOrigin{{BootId: estimator.boot.ID, ElapsedTime: int64(origin - estimator.boot.StartUptime)}}
 	}
@@ -172,6 +175,7 @@ func (estimator *estimator) handleRequest(request *purgepb.ClockHistory, now tim
 		shift := min(max(origin, senderOrigin), senderOrigin+offsetTolerance)
 		estimator.local = estimator.local.addObservations(now, decodeHistory(request).shiftTime(-shift)...)
 	}
+	estimator.reportedReadings = selectNewestReadings(mergeReadings(estimator.reportedReadings, decodeReadings(request, senderOrigin)))
 	isInSync := (senderOrigin - origin).Abs() <= exchangeInterval
 	for _, sent := range request.Boots {
 		bootTime := time.Duration(sent.ElapsedTime)
@@ -218,7 +222,7 @@ func (estimator *estimator) listCurrentBoots(now time.Duration) (boots []env.Mac
 	return boots
 }
 
-// isWriteDue is true after a step, for a machine that the setting has room for, and once for each storeInterval.
+// isWriteDue is true after a step, for a new reading, for a machine that the setting has room for, and once for each storeInterval.
 func (estimator *estimator) isWriteDue(now time.Duration) bool {
 	if len(estimator.local) == 0 {
 		return false
@@ -232,7 +236,7 @@ func (estimator *estimator) isWriteDue(now time.Duration) bool {
 		return !isFound || offset > next.offset+minStoredStep
 	})
 	currentOffset, _ := decodeHistory(state).findLowestOffset(time.Duration(state.ElapsedTime) - reportWindow)
-	return lacksBoot || hasStepped || currentOffset > stored.getLastOffset()+minStoredStep ||
+	return lacksBoot || hasStepped || estimator.hasUnstoredReading() || currentOffset > stored.getLastOffset()+minStoredStep ||
 		time.Duration(state.ElapsedTime-latest.stored.GetElapsedTime()) >= storeInterval
 }
 
@@ -243,6 +247,7 @@ func (estimator *estimator) newSetting(old []byte, now time.Duration) []byte {
 		estimator.firstWriteTime = now
 	}
 	updated := estimator.encodeState(now)
+	updated.UptimeReadings = encodeReadings(estimator.listReadingsToStore(), estimator.inherited.origin)
 	for _, boot := range estimator.listCurrentBoots(now) {
 		updated.Boots = append(updated.Boots, &purgepb.BootOrigin{BootId: boot.ID, ElapsedTime: int64(estimator.inherited.origin - boot.StartUptime)})
 	}

@@ -46,7 +46,13 @@ func (tracker *Tracker) RenewLease(lease *replica.ClockOffsetLease) *shardpb.Clo
 // directory has stored. It is called periodically with all replicas.
 func (tracker *Tracker) ImportLoggedOffsets(replicas []*replica.Replica) {
 	now, previous := tracker.options.Loop.GetMonotonicTime(), tracker.imported
-	tracker.imported = map[loggedOffsetKey]importedOffset{}
+	wasDeferred := tracker.deferred
+	tracker.imported, tracker.deferred = map[loggedOffsetKey]importedOffset{}, map[loggedOffsetKey]bool{}
+	var offsets []*shardpb.ClockOffset
+	for _, local := range replicas {
+		offsets = append(offsets, local.GetState().ClockOffsets...)
+	}
+	tracker.estimator.observeLoggedOffsets(offsets, now)
 	for _, local := range replicas {
 		var stored []*shardpb.ClockOffset
 		for _, logged := range local.GetState().ClockOffsets {
@@ -54,7 +60,12 @@ func (tracker *Tracker) ImportLoggedOffsets(replicas []*replica.Replica) {
 			imported, isImported := previous[key]
 			if !isImported {
 				// A follower imports only what it can date, because its state may be old.
-				if logged.IsElapsedTime && !tracker.hasElapsedTime(now) || !logged.IsElapsedTime && !local.IsReadyLeader() {
+				if !logged.IsElapsedTime && !local.IsReadyLeader() && !wasDeferred[key] {
+					continue
+				}
+				needsSetting := logged.IsElapsedTime || logged.BootId != 0 && logged.BootId != tracker.estimator.boot.ID
+				if needsSetting && !tracker.hasElapsedTime(now) {
+					tracker.deferred[key] = true
 					continue
 				}
 				imported.observation = tracker.estimator.convertLoggedOffset(logged, now)
@@ -89,21 +100,15 @@ func makeLoggedOffsetKey(logged *shardpb.ClockOffset) loggedOffsetKey {
 	return loggedOffsetKey{logged.IsElapsedTime, logged.BootId, logged.Offset, logged.Time}
 }
 
-// hasElapsedTime waits for the first reports after a start, which can prove an outage. An earlier import would be safe, but
+// hasElapsedTime waits for the first reports after a start, which can prove an outage or date an offset. An earlier import would be safe, but
 // would delay retention by that outage.
 func (tracker *Tracker) hasElapsedTime(now time.Duration) bool {
 	return tracker.isLoaded && now-tracker.loadTime >= reportWindow
 }
 
 // convertLoggedOffset returns an observation that lasts until the end of the lease.
-// The writes of an offset whose clock the node cannot read count as just made.
 func (estimator *estimator) convertLoggedOffset(logged *shardpb.ClockOffset, now time.Duration) observation {
-	logTime := now
-	if logged.IsElapsedTime {
-		logTime = min(now, time.Duration(logged.Time)-estimator.leaderOrigin)
-	} else if logged.BootId != 0 && logged.BootId == estimator.boot.ID {
-		logTime = min(now, time.Duration(logged.Time)-estimator.boot.StartUptime)
-	}
+	logTime := estimator.findLogTime(logged, now)
 	return observation{time.Duration(logged.Offset+logged.Time) - logTime, logTime + shardpb.ClockOffsetLease}
 }
 

@@ -36,8 +36,10 @@ type Tracker struct {
 	// The times are monotonic. reportTime is that of the last report that the directory's leader has accepted, or zero.
 	nextExchangeTime, loadTime, reportTime time.Duration
 	// storedOffset is the highest one of the setting, in the node's monotonic time. A lower one ends when its node falls silent.
-	storedOffset        time.Duration
-	imported            map[loggedOffsetKey]importedOffset
+	storedOffset time.Duration
+	imported     map[loggedOffsetKey]importedOffset
+	// deferred has the offsets that the node imports once it has the elapsed time, even if it then no longer leads.
+	deferred            map[loggedOffsetKey]bool
 	isLoaded, isCalling bool
 }
 
