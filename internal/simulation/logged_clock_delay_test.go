@@ -51,8 +51,13 @@ func (isolated *isolatedShard) moveLeadershipAfterBoots(bootCount int, duration 
 		isolated.transferLeader(firstShard+1, leader)
 		isolated.putKey(isolated.keyIndex+1, 1)
 	}
+	rebooted := isolated.findLeadingVoter()
 	isolated.runFor(duration)
 	isolated.moveLeadership()
+	// The rebooted voter would date the first offsets by its start, unless the others report before it.
+	others := slices.DeleteFunc(slices.Clone(isolated.voters), func(voter *machine) bool { return voter == rebooted })
+	isolated.setLinksBlocked(others, isolated.machines[:3], false)
+	isolated.runFor(10 * time.Second)
 }
 
 func TestLoggedOffsetOfRightClocksDelaysNoRow(t *testing.T) {

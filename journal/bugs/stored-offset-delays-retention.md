@@ -17,7 +17,7 @@ A new leader uses the earliest bound of its own readings and the setting's. A sh
 
 | Trigger | Delay | Reason |
 |---|---|---|
-| The new leader has restarted since the write, or was down, and no replica that saw the write earlier has reported | From the write until that leader's process first had it | The same logs result from a recent write with low clocks. Dating it earlier could remove a young row. |
+| A node leads that has restarted since the write, or was down, and it reaches the directory before any replica that saw the write earlier | From the write until that leader's process first had it | The same logs result from a recent write with low clocks. Dating it earlier could remove a young row. |
 | Over 32 boots log offsets in one shard before it reaches the directory | From the first write until the last election | The first offsets lose their clocks. No reading can date the result, because later writes can join it without changing it. |
 
 The second could be fixed by a leader that logs old offsets again in its own clock. That was not tried.
