@@ -25,5 +25,7 @@ The second could be fixed by a leader that logs old offsets again in its own clo
 **Test:** `TestLoggedOffsetOfRightClocksDelaysNoRow` in `internal/simulation`, with an expected failure for each remaining case. The cases `start, and two failovers` and `start, report and failover` of
 `TestRowThatIsWrittenWithoutTheDirectoryAgesInElapsedTime` check that no row goes early.
 
+On real processes, both triggers then had lags of 5 and 4 s, in one run each.
+
 **Cost:** A field of the setting `clock_history` and of the reports, from cluster version 6. The setting has up to 64 readings of about 30 bytes, and is written when one is new.
 A leader imports another boot's offset 2 s after it has first read the setting, so a backup file with a low timestamp is unprotected for that much longer.
