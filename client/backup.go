@@ -17,8 +17,8 @@ import (
 func getFirstAttemptTimeout(request any) time.Duration {
 	switch request := request.(type) {
 	case *pb.MarkPurgeUndoneRequest:
-		if request.IsDryRun { // It waits up to 10 s for the ledger.
-			return 3 * purgeAttemptTimeout
+		if request.IsDryRun { // It waits for two rounds of the ledger, and the next attempt starts that wait again.
+			return 5 * purgeAttemptTimeout
 		}
 	case *pb.ListBackupsRequest, *pb.VerifyBackupsRequest, *pb.RestoreClusterRequest, *pb.RestoreSpanRequest:
 		return time.Minute

@@ -11,8 +11,12 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/receipt"
 )
 
-// syncIntervalCount is the number of ledger intervals for which WaitForMarks waits.
-const syncIntervalCount = 5
+const (
+	// syncIntervalCount is the number of ledger intervals for which a sync waits if the writer reports an error.
+	syncIntervalCount = 5
+	// slowSyncIntervalCount applies otherwise. A sync takes up to two rounds, each with several repository requests in sequence.
+	slowSyncIntervalCount = 30
+)
 
 var errSyncTimeout = errors.New("an undo must be recorded in the backups, but the cluster cannot append to the ledger")
 
@@ -67,10 +71,11 @@ func (service *Service) CheckLedger(done func(*pb.Error)) {
 	})
 }
 
-// checkLedger is syncLedger for an undo that has marked nothing yet. Clients do not repeat its timeout, so they report the cause.
+// checkLedger is syncLedger for an undo that has marked nothing yet. If the writer reports an error, clients do not repeat
+// the timeout, so they report that cause. They repeat the timeout of a repository that is only slow.
 func (task *task) checkLedger() error {
 	err := task.syncLedger()
-	if errors.Is(err, errSyncTimeout) {
+	if errors.Is(err, errSyncTimeout) && task.attachment.GetStatus().GetError() != "" {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "%s", convertError(err).Message)
 	}
 	return err
@@ -86,10 +91,11 @@ func (task *task) syncLedger() error {
 		id, count = attachment.Id, attachment.RequestedSyncCount
 		return nil
 	})
-	deadline := task.Loop.GetMonotonicTime() + syncIntervalCount*task.Tuning.LedgerInterval
+	startTime := task.Loop.GetMonotonicTime()
 	// No restore reads the later files of a fenced cluster.
 	for err == nil && task.attachment.GetId() == id && task.attachment.GetFinishedSyncCount() < count && !task.attachment.Status.IsFenced {
-		if status := task.attachment.Status; task.Loop.GetMonotonicTime() >= deadline {
+		status, intervalCount := task.attachment.Status, (task.Loop.GetMonotonicTime()-startTime)/task.Tuning.LedgerInterval
+		if intervalCount >= slowSyncIntervalCount || intervalCount >= syncIntervalCount && status.Error != "" {
 			return fmt.Errorf("%w of %s; see 'tidemark status': %s", errSyncTimeout, status.Repository.Url, status.Error)
 		}
 		task.sleep(task.getPollInterval() / 4)

@@ -129,16 +129,22 @@ func (step *restoreStep) newWorkRequest() *backuppb.WorkRequest {
 }
 
 func (step *restoreStep) copyReceipts() error {
-	var requests []*backuppb.WorkRequest
-	for _, file := range step.source.State.ReceiptFiles {
-		request := step.newWorkRequest()
-		request.RestoreReceipts, requests = file.Name, append(requests, request)
-	}
-	err := step.runWithProgress(step.newDispatcher(), requests, func(*backuppb.RestoreRecord) {})
+	staleSpans, err := step.readStaleSpans()
 	if err != nil {
 		return err
 	}
-	return step.restoreReceipts(step.source.State.Receipts, step.record)
+	record := step.newWorkRequest().Record
+	record.Restore.StaleSpans = limitStaleSpans(omitMissingSpans(staleSpans))
+	var requests []*backuppb.WorkRequest
+	for _, file := range step.source.State.ReceiptFiles {
+		request := step.newWorkRequest()
+		request.Record, request.RestoreReceipts, requests = record, file.Name, append(requests, request)
+	}
+	err = step.runWithProgress(step.newDispatcher(), requests, func(*backuppb.RestoreRecord) {})
+	if err != nil {
+		return err
+	}
+	return step.restoreReceipts(step.source.State.Receipts, record)
 }
 
 func (task *task) readReceiptFile(opened *repository.Repository, name string) (receipts []*backuppb.LedgerReceipt, err error) {

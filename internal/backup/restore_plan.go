@@ -32,7 +32,7 @@ func (source *source) planClusterRestore(selected *pb.RestoreSource) (*pb.Restor
 			"and roles of that time; choose a time with --at, or use --allow-stale", source.url, plan.Timestamp, completeThrough)
 	}
 	source.describeShortenedHolds(restore, plan)
-	return restore, plan, source.resolveClusterUndo(restore)
+	return restore, plan, source.resolveClusterUndo(restore.Source, plan.StaleSpans)
 }
 
 // listShortenedHolds returns the legal holds whose first history in span the bases of plan lack, before and after a restore.

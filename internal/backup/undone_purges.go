@@ -34,6 +34,12 @@ func isLaterPurge(restore *pb.Restore, purge *pb.Purge) bool {
 		})
 }
 
+// omitMissingSpans returns those of staleSpans that have a base. The others get no rows, so no earlier purge can be undone in them.
+// staleSpans must be exact: the last result of limitStaleSpans may stand for both kinds.
+func omitMissingSpans(staleSpans []*pb.StaleSpan) []*pb.StaleSpan {
+	return slices.DeleteFunc(slices.Clone(staleSpans), func(stale *pb.StaleSpan) bool { return stale.Timestamp == 0 })
+}
+
 // isPurgeNamed reports whether selected, whose names are resolved, has the purge of receipt or its policy.
 func isPurgeNamed(selected *pb.RestoreSource, receipt *shardpb.Receipt) bool {
 	return slices.Contains(selected.UndonePurges, receipt.GetPurgeID()) ||
@@ -118,9 +124,8 @@ func (later laterPurges) listFirstUnnamedIDs() []string {
 }
 
 // resolveClusterUndo is resolvePurges for a cluster. That is restored only once, so the operator decides about each undone purge.
-func (source *source) resolveClusterUndo(restore *pb.Restore) error {
-	later, err := source.resolvePurges(restore)
-	selected := restore.Source
+func (source *source) resolveClusterUndo(selected *pb.RestoreSource, staleSpans []*pb.StaleSpan) error {
+	later, err := source.resolvePurges(&pb.Restore{Source: selected, StaleSpans: omitMissingSpans(staleSpans)})
 	if err != nil {
 		return err
 	} else if len(later.unnamedIDs) > 0 && !selected.ApplyUndone {

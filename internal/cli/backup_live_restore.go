@@ -141,7 +141,8 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 		return false
 	})
 	releaseHold(err != nil)
-	if getExitCode(err) == exitPreconditionFailed && len(restore.listPolicyIDs()) > 0 { // The ledger has failed after they were stopped.
+	// The check of the ledger may have failed after a policy was stopped, or after an earlier attempt of the first page marked the purges.
+	if getExitCode(err) == exitPreconditionFailed && len(restore.source.UndonePurges) > 0 {
 		return exitError{err, exitUnavailable}
 	} else if err != nil {
 		return err
