@@ -216,6 +216,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
 	case *shardpb.Command_SetClusterVersion:
 		machine.state.raiseClusterVersion(kind.SetClusterVersion.GetVersion())
+		machine.state.addLoggedGaps(kind.SetClusterVersion.GetLogGaps())
 		err = checkClusterVersion(machine.state.ClusterVersion)
 	case *shardpb.Command_SetGcPolicy:
 		machine.applyGCPolicy(kind.SetGcPolicy, timestamp, result)
@@ -260,7 +261,7 @@ func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Time
 	state.expireNamedRuns(timestamp)
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
-	state.LogGaps = state.LogGaps.RemoveGapsThrough(min(state.GCThreshold, hlc.Timestamp(command.GetErasedThrough())))
+	state.LogGaps = state.LogGaps.RemoveGapsThrough(min(state.GCThreshold, hlc.Timestamp(command.GetErasedThrough()))).RemoveSpansThrough(state.GCThreshold)
 	state.updateRemovedBounds(timestamp, false, hlc.Timestamp(command.GetErasedThrough()))
 }
 
