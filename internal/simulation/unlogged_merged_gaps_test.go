@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+func TestMergeBeforeTheFinalizationKeepsOneBackupPeriod(t *testing.T) {
+	t.Parallel()
+	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
+	for _, upgraded := range source.machines {
+		upgraded.installRelease(newRelease)
+		source.runFor(2 * time.Second)
+	}
+	source.splitAt(4)
+	shards := source.listDataShards()
+	source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+	source.assignVoters(shards[0].GetShardID(), 3, 1, 2)
+	source.assignVoters(shards[1].GetShardID(), 0, 1, 2)
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+	source.waitForCoverage(source.putKeys(1, 6))
+	source.restartOnDisks(func() { source.machines[3].powerOff(forever) })
+	source.runFor(15 * time.Second)
+	source.failFiles("changes/") // The merged shard must write the time of the gap.
+	source.machines[3].start()
+	source.putKeys(2, 7)
+	require.Nil(t, source.tryMerge())
+	source.requireSuccess("the finalization", func(done func(*pb.Error)) {
+		source.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
+	})
+	source.runFor(2 * time.Second)
+	source.store.InjectError = nil
+	source.requireRestorableRows()
+	periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
+	assert.Len(knownbug.ExpectFailure(t, "unlogged-gap-breaks-backup"), periods, 1)
+}
