@@ -45,3 +45,40 @@ func TestMergeBeforeTheFinalizationKeepsOneBackupPeriod(t *testing.T) {
 	periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
 	assert.Len(knownbug.ExpectFailure(t, "unlogged-gap-breaks-backup"), periods, 1)
 }
+
+// The source's unlogged gap is dropped by the merge, so only the target's keeps its lost writes out of a restore.
+func TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore(t *testing.T) {
+	t.Parallel()
+	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
+	for _, upgraded := range source.machines {
+		upgraded.installRelease(newRelease)
+		source.runFor(2 * time.Second)
+	}
+	source.splitAt(4)
+	source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
+	for _, descriptor := range source.listDataShards() {
+		source.assignVoters(descriptor.GetShardID(), 3, 4, 5)
+	}
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+	source.waitForCoverage(source.putKeys(1, 6))
+	oldDisks := copyDisks(source.machines[3:6])
+	source.waitForCoverage(source.putKeys(7))
+	source.failFiles("changes/") // The merged shard must write the time of the gap.
+	source.restartOnDisks(func() {
+		for index, disk := range oldDisks {
+			source.machines[3+index].disk, source.machines[3+index].isRolledBack = disk, true
+		}
+		clear(source.observed.descriptors)
+		source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
+	})
+	source.putKeys(2, 8)
+	require.Nil(t, source.tryMerge())
+	source.requireSuccess("the finalization", func(done func(*pb.Error)) {
+		source.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
+	})
+	source.runFor(2 * time.Second)
+	source.store.InjectError = nil
+	source.runFor(30 * time.Second)
+	require.False(t, source.hasRow(source.machines[0], 7))
+	source.requireRestorableRows()
+}

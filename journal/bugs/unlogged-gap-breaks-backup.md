@@ -9,4 +9,14 @@ The default restore was refused for 8 s with `a shard has lost writes`, and thos
 
 **Cause:** A merge limits only the logged gaps to their half. The target's unlogged gaps then apply to the source's keys, whose intact run ends inside them. The source's unlogged gaps are dropped.
 
-**Test:** `TestMergeBeforeTheFinalizationKeepsOneBackupPeriod` in `internal/simulation`, which is expected to fail.
+**Failed attempt:** Limiting the target's unlogged gaps to its half made the test pass. But if both shards had returned to old disks, nothing then covered the source's keys, and a restore had a lost write
+together with later ones. It was reverted.
+
+The target cannot tell the two cases apart. A merge step of version 5 cannot carry the source's gaps, and a replica of the source that was moved for the merge does not have them.
+The gaps' keys could not be logged at the finalization either, because that entry could outlive their erasure.
+
+Left to try: let a merge wait until the change files have passed both shards' unlogged gaps, unless an erasure needs it.
+
+**Tests:** `TestMergeBeforeTheFinalizationKeepsOneBackupPeriod` in `internal/simulation`, which is expected to fail. `TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore` fails with the attempt.
+
+**Cost:** None.
