@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
@@ -19,10 +20,50 @@ func isLostInGap(run *backuppb.Run, writerID uint64, gap *shardpb.LogGap) bool {
 }
 
 // HasLostRun reports whether the ledger's writer has a run of span with entries that a log with gap lacks.
+// After a merge, only some keys of span may have had gap. If a run names gap, the others are those that later runs continue without it.
 func (ledger *Ledger) HasLostRun(span keyspan.Span, gap *shardpb.LogGap) bool {
-	return slices.ContainsFunc(ledger.State.Catalog.Runs, func(run *backuppb.Run) bool {
-		return isLostInGap(run, ledger.State.Summary.WriterClusterId, gap) && run.Span.GetKeySpan().Overlaps(span)
+	writerID := ledger.State.Summary.WriterClusterId
+	var lostRuns, continuations []*backuppb.Run
+	isGapNamed := false
+	for _, run := range ledger.State.Catalog.Runs {
+		stream := Stream(run.Stream)
+		if !run.Span.GetKeySpan().Overlaps(span) || stream.GetWriterID() != writerID {
+			continue
+		}
+		isLost := isLostInGap(run, writerID, gap)
+		if isLost {
+			lostRuns = append(lostRuns, run)
+		}
+		// A chain of continuations counts only if it reaches the end of gap: otherwise its last run is lost.
+		if !stream.IsBase() && run.StartTimestamp < gap.EndTimestamp && (isLost || run.EndTimestamp >= gap.EndTimestamp) {
+			continuations = append(continuations, run)
+		}
+		isGapNamed = isGapNamed || slices.ContainsFunc(run.LogGaps, func(named *shardpb.LogGap) bool {
+			return named.StartTimestamp == gap.StartTimestamp && named.EndTimestamp == gap.EndTimestamp
+		})
+	}
+	slices.SortFunc(continuations, func(left, right *backuppb.Run) int { return bytes.Compare(left.Span.GetStart(), right.Span.GetStart()) })
+	return slices.ContainsFunc(lostRuns, func(run *backuppb.Run) bool {
+		return !isGapNamed || !isContinuedWithoutGap(run.Span.GetKeySpan().Intersect(span), run.EndTimestamp, continuations)
 	})
+}
+
+// isContinuedWithoutGap reports whether runs, which are sorted by start key, pass timestamp for all of span, and name no gap there.
+func isContinuedWithoutGap(span keyspan.Span, timestamp uint64, runs []*backuppb.Run) bool {
+	isContinued := false
+	uncovered := span
+	for _, run := range runs {
+		keys := run.Span.GetKeySpan()
+		if timestamp < run.StartTimestamp || timestamp >= run.EndTimestamp || !keys.Overlaps(span) {
+			continue
+		} else if slices.ContainsFunc(run.LogGaps, func(gap *shardpb.LogGap) bool { return gap.ContainsTimestamp(timestamp) }) {
+			return false
+		} else if !isContinued && keys.ContainsKey(uncovered.Start) {
+			isContinued = keys.Intersect(uncovered).Equal(uncovered)
+			uncovered.Start = keys.End
+		}
+	}
+	return isContinued
 }
 
 // findLostGaps takes the runs of the region. If one is lost in a gap, those that name the gap count only from its end on.
