@@ -15,6 +15,6 @@ That counts only if another run names the gap, because a shard [below its gate](
 A merge that gives the gap to both halves before their next change file has [already broken the backups](merge-breaks-backup.md), and the successor then still needs a new base.
 
 **Tests:** `TestSuccessorContinuesTheChangeFilesOfAMergedShard` and `TestSuccessorContinuesNoLostWritesOfAMergedShard` in `internal/simulation`, and
-`TestRunInALogGapIsLostUnlessAllItsKeysContinueWithoutIt` in `internal/backup/repository`.
+`TestRunInALogGapIsLostUnlessAllItsKeysContinueWithoutIt` in `internal/backup/repository`. On four processes, the default restore had the successor's first write.
 
 **Cost:** At a take-over, each run that ends inside a gap is compared with the shard's runs that reach that gap. No format changes.
