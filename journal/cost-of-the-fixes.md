@@ -103,3 +103,18 @@ These are the medians of the newer commit's three runs, from `--details`. All no
 
 Requests mostly wait: a write for its batch and for a majority's sync, and a read for one round trip between paced event loops. The roofline is that of `peak`.
 The time for sending, the spread among nodes, and the causes of the slowest 1% were not measured.
+
+## Cluster version 6
+
+`47c7732` against `184753e8`, which lacks the last fixes, in the same way. No run had an error or a violation. The virtual CPUs waited 17, 13 and 1 s for their host in the
+older commit's runs, and 5, 3 and 48 s in the newer one's.
+
+| Point | Measure | `47c7732` | `184753e8` |
+|---|---|---|---|
+| `fleet-rate` | Rows/s per core | 11,882; 12,505; 13,362 | 13,065; 12,513; 11,709 |
+| | Write p99, ms | 18.9; 18.2; 17.5 | 18.3; 18.2; 19.1 |
+| | Read p99, ms | 10.4; 9.3; 8.6 | 9.2; 8.9; 10.0 |
+| `saturated` | Rows/s per core | 26,619; 26,744; 27,638 | 28,279; 27,104; 24,699 |
+| | Write p99, ms | 18.1; 17.4; 17.4 | 17.0; 17.3; 18.3 |
+
+The differences are within the variation between runs. These points have no backups, feeds or holds, which most of these fixes concern.

@@ -39,6 +39,14 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A latest scan after `watch` from an explicit timestamp can be below that timestamp. The manual says to scan at it. | `feed/` |
 | Later writes are not ordered after a policy's timestamp, and `createSeal` does not wait for a feed's start. | `/clients/` |
 | A cutoff can equal the highest logged timestamp, so `import --exported-at now` could tie with a stored row. | `coordinator/cutoff.go` |
+| After `--allow-missing`, a legal hold over the missing span lists its whole history, but reads no row, and the plan prints no `Shortened hold`. Seen once. | `backup/` |
+| A later purge that lies wholly in a missing span can be named by `--undo`, and returns no row. | `backup/undone_purges.go` |
+| An undo within 2 s of another uses the cached check of the ledger, so it can mark its purge in an outage. Seen once. | `backup/receipts.go` |
+| The GC threshold passed the change files within 12 s of an outage's end, instead of 60 s. Seen twice, with balancing. | `store/scheduler/backup_wait.go` |
+| Bases ignore a shard's unlogged gaps, and a repeated `SetClusterVersion` may mark a resolved purge as unresolved. | `shard/log_gaps.go` |
+| Automatic splits and those of holds mark bounds without a deletion, which widens what is left of [a merge after a power loss](bugs/merge-breaks-backup.md). | `shard/log_gap_spans.go` |
+| Later writes can join a logged offset without a clock and leave it unchanged, so a node may not import it again. It needs over 32 boots, or no boot ID. | `purge/clockhistory` |
+| `recover` deletes the entries that follow an absent segment of a shard without a copy, which needs an absent table too. | `store/repair` |
 
 ## Could crash, hang or break another promise
 
@@ -127,10 +135,15 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Placement ignores drained nodes, so a move after two drains can give one shard both. | `placement/` |
 | An ordered multi-get of 1,000 keys of 8 KiB sends about 16 MB of bounds in one message. | `coordinator/suspension_queue.go` |
 | A leader that cannot search raises `TidemarkRetentionOverdue` only a period after its election. | `purge/retention` |
-| Followers write no span that lags over 40 s, so after an outage the leadership can pass through each node that cannot upload. | `backup/change_writer.go` |
 | `TestUnavailableShardOfReceiptsDelaysNoBase` fails on one of ten other seeds: each new leader of the directory first waits 20 s. Seen. | `backup/ledger_writer.go` |
 | A live restore of an unavailable span prints nothing for 10 minutes. An outage after an undo's marks prints only `context deadline exceeded`. | `cli/` |
 | A lost shard's log without a checkpoint, or above the write buffer's size, is never rewritten, so it pins later segments. | `store/scheduler` |
+| A repository that hangs without an error ends an undo's check at `--timeout`, with a message that blames the directory. | `backup/receipts.go` |
+| A shard whose survey always takes over 2 s stays deferred while other bases are due. | `backup/dispatcher.go` |
+| If the listing of an expired stream fails, a reader whose checkpoint lacks that stream may report missing files. | `backup/` |
+| A feed's large row may never get its turn while a shard without a quorum holds `resolved` back. | `feed/memory.go` |
+| `EDQUOT` matches no check for a full disk. | `store/diskspace` |
+| With the bound after a lost shard stuck, a later purge was erased in 35 s, against a deadline of 20 s. Seen once. | `directory/purged_bounds.go` |
 
 ## Remainders without a test
 
@@ -173,4 +186,5 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
 | The 200,000 seeds and the full-size chaos scenarios have not run since release 0.9.0. | `simulation/`, `chaos/` |
 | The fix for a [repeated seal](bugs/seal-reserve-never-refunded.md) was only read by a second model. Steps of the clocks run only in the simulation. | `purge/`, `replica/` |
+| `TestNoCutoffCoversAYoungRow` has no uptime readings, and no random seed undoes the purge of a counter. | `purge/clockhistory`, `simulation/` |
 | The conformance suite has no concurrent calls. The clients' own suites test bursts, queues and the start of feeds. | `/clients/conformance` |

@@ -22,3 +22,6 @@ prevents only the steps that arise after both deletions. Left to try: keep the s
 **Test:** `TestStoredWatermarksKeepNoDeletedBound` in `internal/simulation`, and `TestOverdueBoundsLeaveTheStoredWatermarks`, which is expected to fail.
 
 **Cost:** Receipts expire later while a shard between the same bounds of holds lags. Not measured.
+
+**Seen again:** A model tester's rerun of the first reproduction had the key in the cluster's record in 4 of 80 trials (0.9.0: 4 of 86), until about 20 s after `erased`.
+One bound beside a hold suffices, without a fault or a late erasure. The expected failure covers only the other trigger.
