@@ -481,7 +481,7 @@
 | [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
 | [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | partly fixed |
 | [A refused cross-shard batch takes nodes that are short of CPU beyond their memory](resent-batch-memory.md) | open |
-| [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | open |
+| [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | fixed |
 | [Less than `--keep` minus `--every` is restorable](restorable-period-too-short.md) | fixed |
 | [After a restore, the rerun of a purge that the ledger lacked removed newer rows](restore-drops-claim.md) | fixed |
 | [A restore freed the name of a purge that a released hold had delayed](restore-drops-kept-name.md) | fixed |
@@ -681,3 +681,23 @@
 | [A take-over fenced a writer that had returned during its question](take-over-fences-returned-writer.md) | fixed |
 | [In TypeScript and asyncio, `getTimestamp` overtakes the start of an earlier feed](timestamp-overtakes-feed-start.md) | fixed |
 | [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
+| [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | partly fixed |
+| [The erasure of a person missed the versions of a shard with older history](erasure-misses-rows-of-lagging-shard.md) | fixed |
+| [The erasure of a person misses versions if a node that is cut off lists the shards](erasure-uses-stale-shards.md) | open |
+| [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
+| [A recovery gave up the purges between old power losses](joined-gaps-give-up-purges.md) | fixed |
+| [A live undo exited with 5, "not applied", after it had marked its purge](live-undo-exits-unchanged.md) | fixed |
+| [A recent deletion in a lost shard keeps the purges of the previous shard from becoming erased](lost-shard-bound-blocks-erasure.md) | fixed |
+| [The start key of the shard after a lost one is never erased](lost-shard-keeps-next-bound.md) | open |
+| [A purge of many shards is erased after its deadline](many-bounds-miss-deadline.md) | partly fixed |
+| [A merge after a power loss broke intact backups](merge-breaks-backup.md) | partly fixed |
+| [With `--allow-missing`, `--undo` of an earlier purge succeeded and returned no row](missing-span-accepts-earlier-undo.md) | fixed |
+| [A recovery returned expired receipts and their names, if a hold had kept an old gap](old-gap-returns-expired-receipt.md) | fixed |
+| [The backup stayed stopped for a minute after one node could write again](repaired-node-stays-unused.md) | fixed |
+| [A base never finished if a hold or a split divided its span between two attempts](repeated-base-crosses-new-hold.md) | fixed |
+| [Slow calls of the repository during a handover delay the ledger beyond 30 s](slow-calls-delay-ledger.md) | partly fixed |
+| [A slow repository that worked refused every undo](slow-repository-refuses-undo.md) | fixed |
+| [Stalled catch-ups overfill the feeds' memory, and delay a live feed](stalled-catch-ups-delay-live-feed.md) | fixed |
+| [With right clocks, a logged offset delayed all retention at a later election](stored-offset-delays-retention.md) | partly fixed |
+| [After a recovery, the repository listed a time that could not be restored](successor-base-precedes-start.md) | fixed |
+| [A shard on disks from before `upgrade finalize` records no gap](unfinalized-disks-record-no-gap.md) | partly fixed |
