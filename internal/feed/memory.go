@@ -53,6 +53,12 @@ func (feed *Feed) getShareBytes() int {
 	return max(0, feed.getMemoryClass().limitBytes-feed.service.getUsedBytes()) / 4 / len(feed.service.feeds)
 }
 
+// isSmallCatchUp reports whether the feed is a catch-up, and byteCount is within the share that it would have if all memory were free.
+// Such feeds together hold at most a quarter of their class's limit, so they starve no waiter, and their eviction is never needed.
+func (feed *Feed) isSmallCatchUp(byteCount int) bool {
+	return !feed.isRecent && byteCount <= feed.service.catchUpClass.limitBytes/4/len(feed.service.feeds)
+}
+
 // releaseBytes subtracts byteCount from the feed's buffered bytes.
 func (feed *Feed) releaseBytes(byteCount int) {
 	feed.addBufferedBytes(-byteCount)
@@ -105,7 +111,7 @@ func (feed *Feed) admitChanges(byteCount int, isRetry bool) bool {
 	case usedBytes+byteCount <= service.options.MaxBufferedBytes*3/8: // This leaves room for any response that is not oversized.
 	case hasTurn && service.isOversized(byteCount) && class.oversizedFeed == nil:
 		class.oversizedFeed, class.oversizedBytes, class.pendingBytes = feed, byteCount, feed.bufferedBytes+byteCount
-	case hasTurn && usedBytes+service.getRequiredBytes(class, byteCount) <= class.limitBytes:
+	case (hasTurn || feed.isSmallCatchUp(feed.bufferedBytes+byteCount)) && usedBytes+service.getRequiredBytes(class, byteCount) <= class.limitBytes:
 	default:
 		return false
 	}
@@ -143,7 +149,7 @@ func (service *Service) retryMemoryWaiters(class *memoryClass) {
 		switch {
 		case service.isOversized(waiter.byteCount) && !hasOversized:
 			hasOversized = true
-		case !isBlocked && service.getRequiredBytes(class, waiter.byteCount) <= freeBytes:
+		case (!isBlocked || waiter.feed.isSmallCatchUp(waiter.byteCount)) && service.getRequiredBytes(class, waiter.byteCount) <= freeBytes:
 			freeBytes -= waiter.byteCount
 		default: // Smaller responses must not starve this one. An oversized one does not need their memory.
 			isBlocked = isBlocked || !service.isOversized(waiter.byteCount)
@@ -166,7 +172,9 @@ func (service *Service) evictStalledFeeds() {
 		return
 	}
 	service.nextEvictionTime = now + roundInterval/4
-	candidates := slices.DeleteFunc(slices.Clone(service.feeds), func(feed *Feed) bool { return feed.bufferedBytes <= feed.getShareBytes() })
+	candidates := slices.DeleteFunc(slices.Clone(service.feeds), func(feed *Feed) bool {
+		return feed.bufferedBytes <= feed.getShareBytes() || feed.isSmallCatchUp(feed.bufferedBytes)
+	})
 	slices.SortFunc(candidates, func(left, right *Feed) int { return cmp.Compare(left.startSequence, right.startSequence) })
 	for index, feed := range candidates {
 		timeout := catchUpSendTimeout
