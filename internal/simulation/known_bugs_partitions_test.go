@@ -32,7 +32,9 @@ func TestIsolatedNodeListsNoOutdatedPartitions(t *testing.T) {
 	before, _ := listPartitions(connected)
 	scenario.transferLeader(identity.DirectoryShardID, connected)
 	scenario.isolateMachines(isolated)
-	connected.process.Post(func() { connected.node.Directory.SplitShard(makeKey(1), func(failure *pb.Error) { require.Nil(t, failure) }) })
+	connected.process.Post(func() {
+		connected.node.Directory.SplitShard(makeKey(1), func(failure *pb.Error) { require.Nil(t, failure) })
+	})
 	scenario.runFor(20 * time.Second)
 	expected, _ := listPartitions(connected)
 	require.Len(t, expected, len(before)+1)
