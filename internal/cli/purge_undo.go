@@ -96,7 +96,28 @@ func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isCon
 	if err != nil {
 		return err
 	}
-	return app.printLoadResult(progress, 0)
+	lostError := app.reportLostPurges(reference, undo.LostPurges)
+	return cmp.Or(app.printLoadResult(progress, 0), lostError)
+}
+
+// reportLostPurges lists the purges that an undo has omitted. It fails if one is undone, since its load may have been interrupted.
+func (app *app) reportLostPurges(reference string, purges []*pb.Purge) error {
+	var unmarkedIDs, undoneIDs []string
+	for _, purge := range purges {
+		if purge.State == pb.PurgeState_PURGE_STATE_UNDONE {
+			undoneIDs = append(undoneIDs, purge.Id)
+		} else {
+			unmarkedIDs = append(unmarkedIDs, purge.Id)
+		}
+	}
+	if len(unmarkedIDs) > 0 {
+		app.printProgress("These purges have left the history, so they are not undone: %s.", importer.FormatIDs(unmarkedIDs))
+	}
+	if len(undoneIDs) == 0 {
+		return nil
+	}
+	return newExitError(exitInvalidInput, "these undone purges have left the history: %s; the other rows are done. Unless an earlier undo "+
+		"has loaded their rows, load a backup with 'tidemark import --undo %s'", importer.FormatIDs(undoneIDs), reference)
 }
 
 // describeUndo returns the text and the JSON form of undo, whose reference names receiptCount purges.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 )
 
@@ -60,13 +59,12 @@ func TestUndoOfAPolicyHoldsEveryPurgeThatItMarks(t *testing.T) {
 	require.Len(t, runner.readRows("scan", "--prefix", "a/"), middleRowCount+2)
 	require.Empty(t, listUndoHolds())
 	require.LessOrEqual(t, len(holds), 3, "at most one hold for each shard")
-	expectation := knownbug.ExpectFailure(t, "undo-marks-unheld-purges")
 	for _, key := range []string{"a/x/1", "a/y/00000", "a/z/1"} {
 		for _, purge := range runner.listPurgeRecords(key) {
 			isHeld := slices.ContainsFunc(holds, func(hold holdRecord) bool {
 				return hold.Span.Start <= key && key < hold.Span.End && hold.Timestamp < purge.CommitTimestamp
 			})
-			assert.True(expectation, isHeld, "purge %s of %s, holds %+v", purge.PurgeID, key, holds)
+			assert.True(t, isHeld, "purge %s of %s, holds %+v", purge.PurgeID, key, holds)
 		}
 	}
 
@@ -75,6 +73,6 @@ func TestUndoOfAPolicyHoldsEveryPurgeThatItMarks(t *testing.T) {
 	runner.requireExit(exitSuccess, "hold", "release", "first")
 	runner.waitUntilForgotten("a/x/1", fmt.Sprint(first.CommitTimestamp))
 	rerun := runner.runWithInput("", "purge", "undo", policyID, "--yes")
-	assert.Equal(expectation, exitInvalidInput, rerun.exitCode, rerun.stderr)
-	assert.Contains(expectation, rerun.stderr, first.PurgeID)
+	assert.Equal(t, exitInvalidInput, rerun.exitCode, rerun.stderr)
+	assert.Contains(t, rerun.stderr, first.PurgeID)
 }

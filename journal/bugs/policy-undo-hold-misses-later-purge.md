@@ -9,7 +9,7 @@ It failed, its rerun exited with 0, and the ten rows never returned, in four of 
 
 **Cause:** The hold covered the planned purges. The list was read again after the policy had stopped, but the hold was not.
 
-**Fix:** If that list has a new purge, a second hold covers all of it before the first mark. Holding the policy's whole span at once was rejected by reading: a
+**Fix:** If that list has a new purge, a second hold covers the new ones before the first mark. Holding the policy's whole span at once was rejected by reading: a
 shard without a purge can have left the oldest purge's time, and the hold would then lose that purge. By reading, `import --undo` loses nothing there, because its rows are in the file.
 
 **Test:** `TestUndoOfAPolicyHoldsThePurgeThatCommitsDuringItsPrompt` in `internal/cli`.

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +25,10 @@ type Undo struct {
 	Target *UndoTarget
 	// RowCount is the number of rows that Run offers to the cluster, of which SealedCount are sealed.
 	RowCount, SealedCount uint64
-	// isLost has the IDs of the purges that have left the history.
-	isLost map[string]bool
+	// LostPurges have left the history, and are no longer in Target.
+	LostPurges []*pb.Purge
+	// holdReleases has the release function of each hold.
+	holdReleases []func(isInterrupted bool)
 }
 
 // undoStep reads the rows of one purge.
@@ -56,7 +57,7 @@ func (undo *Undo) newStep(purge *pb.Purge) *undoStep {
 
 // PlanUndo changes nothing. It fails with ErrBelowGCThreshold if all purges of target have left the history.
 func (importer *Importer) PlanUndo(ctx context.Context, target *UndoTarget) (*Undo, error) {
-	undo := &Undo{importer: importer, Target: &UndoTarget{Purges: slices.Clone(target.Purges), PolicyID: target.PolicyID}, isLost: map[string]bool{}}
+	undo := &Undo{importer: importer, Target: &UndoTarget{Purges: slices.Clone(target.Purges), PolicyID: target.PolicyID}}
 	var err error
 	undo.RowCount, undo.SealedCount, err = undo.readPurgesThrough(ctx, hlc.MaxTimestamp)
 	return undo, err
@@ -70,9 +71,7 @@ func (undo *Undo) readPurgesThrough(ctx context.Context, timestamp client.Timest
 		}
 		purgeRowCount, purgeSealedCount, err := undo.newStep(purge).countRows(ctx)
 		switch {
-		case errors.Is(err, client.ErrBelowGCThreshold) && len(undo.Target.Purges) > 1:
-			undo.isLost[purge.Id] = true
-			undo.Target.Purges = slices.DeleteFunc(undo.Target.Purges, func(other *pb.Purge) bool { return other == purge })
+		case undo.dropIfLost(purge, err):
 		case err != nil:
 			return 0, 0, fmt.Errorf("read the rows of purge %s: %w", purge.Id, err)
 		default:
@@ -80,6 +79,20 @@ func (undo *Undo) readPurgesThrough(ctx context.Context, timestamp client.Timest
 		}
 	}
 	return rowCount, sealedCount, nil
+}
+
+// dropIfLost moves purge to LostPurges if err is ErrBelowGCThreshold and the target has another purge.
+func (undo *Undo) dropIfLost(purge *pb.Purge, err error) (isDropped bool) {
+	if !errors.Is(err, client.ErrBelowGCThreshold) || len(undo.Target.Purges) == 1 {
+		return false
+	}
+	undo.LostPurges = append(undo.LostPurges, purge)
+	undo.Target.Purges = slices.DeleteFunc(undo.Target.Purges, func(other *pb.Purge) bool { return other == purge })
+	return true
+}
+
+func (undo *Undo) isLost(purge *pb.Purge) bool {
+	return slices.ContainsFunc(undo.LostPurges, func(lost *pb.Purge) bool { return lost.Id == purge.Id })
 }
 
 // CheckMarks changes nothing, and fails if Run would be refused. It returns the other undone purges, which Run also exempts.
@@ -106,46 +119,25 @@ func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarge
 	return err
 }
 
-// holdHistory holds the hull of the purges from the oldest, or else from where all of it is readable. Other holds may keep older ones.
-func (undo *Undo) holdHistory(ctx context.Context) (release func(isInterrupted bool), _ error) {
-	hull := GetHull(undo.Target.ListSpans())
-	_, release, err := undo.importer.HoldHistory(ctx, hull, undo.newStep(undo.Target.Purges[0]).asOf)
-	if !errors.Is(err, client.ErrBelowGCThreshold) {
-		return release, err
-	}
-	held, release, err := undo.importer.HoldHistory(ctx, hull, 0)
-	if err != nil {
-		return nil, err
-	}
-	_, _, err = undo.readPurgesThrough(ctx, cmp.Or(held, hlc.MaxTimestamp))
-	if err != nil {
-		release(false)
-	}
-	return release, err
-}
-
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
-// is already undone. If the loads fail, the hold stays, so that a rerun still finds the rows.
+// is already undone. If the loads fail, the holds stay, so that a rerun still finds the rows.
 func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	importer, target := undo.importer, undo.Target
 	if err := importer.repeatLastCheck(ctx, target); err != nil {
 		return Progress{}, err
 	}
-	releaseHold, err := undo.holdHistory(ctx)
-	if err != nil {
+	if err := undo.holdPurges(ctx, slices.Clone(target.Purges)); err != nil {
+		undo.releaseHolds(false)
 		return Progress{}, err
 	}
 	importer.OnUndoChange()
-	isPlanned, releaseLaterHold := map[string]bool{}, func(bool) {}
+	isPlanned := map[string]bool{}
 	for _, purge := range target.Purges {
 		isPlanned[purge.Id] = true
 	}
-	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost[purge.Id] })
-	if err == nil && slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return !isPlanned[purge.Id] }) {
-		var release func(bool) // The policy has purged since the plan, possibly outside the first hold.
-		if release, err = undo.holdHistory(ctx); err == nil {
-			releaseLaterHold = release
-		}
+	err := importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
+	if err == nil { // The policy may have purged since the plan, outside the holds.
+		err = undo.holdPurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
 	}
 	var undoneIDs map[string][]string
 	if err == nil {
@@ -155,9 +147,7 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	if err == nil {
 		progress, err = undo.loadRows(ctx, undoneIDs)
 	}
-	isInterrupted := err != nil && !errors.Is(err, client.ErrPermissionDenied)
-	releaseLaterHold(isInterrupted)
-	releaseHold(isInterrupted)
+	undo.releaseHolds(err != nil && !errors.Is(err, client.ErrPermissionDenied))
 	return progress, err
 }
 
