@@ -158,7 +158,6 @@ var GatedFields = map[string]Gate{
 
 	"tidemark.shard.v1.Command.change_clock_offsets": LoggedClockOffsets,
 	"tidemark.shard.v1.Metadata.clock_offsets":       LoggedClockOffsets,
-	"tidemark.purge.v1.ClockHistory.uptime_readings": LoggedClockOffsets,
 }
 
 // IsEnabled reports whether clusterVersion has the gate's behavior. Whatever a shard logs or applies must pass that shard's
