@@ -336,9 +336,10 @@ var fieldRules = map[protoreflect.Name]*fieldRule{
 		"[{client_id: 1 lowest_unanswered_sequence: 2 highest_request_timestamp: 8 results {sequence: 3 timestamp: 9} results {sequence: 4}},"+
 			"{client_id: 2}]")),
 	"log_gaps": {
-		target: "{end_timestamp: 3}", source: "{end_timestamp: 2}",
-		merged: "[{end_timestamp: 2 span {start: 'm' unbounded_end: true}}, {end_timestamp: 3 span {unbounded_start: true end: 'm'}}]",
-		parent: "{end_timestamp: 3}", child: "{end_timestamp: 2}",
+		target: "{start_timestamp: 2 end_timestamp: 3}", source: "{start_timestamp: 1 end_timestamp: 4}",
+		merged: "[{start_timestamp: 1 end_timestamp: 4 span {start: 'm' unbounded_end: true}}," +
+			"{start_timestamp: 2 end_timestamp: 3 span {unbounded_start: true end: 'm'}}]",
+		parent: "{start_timestamp: 2 end_timestamp: 3}", child: "{start_timestamp: 1 end_timestamp: 4}",
 	},
 	"seal_removals": {
 		"{start: 'a' end: 'b' timestamp: 5}", "{start: 'x' timestamp: 6}", "[{start: 'a' end: 'b' timestamp: 5}, {start: 'x' timestamp: 6}]",
