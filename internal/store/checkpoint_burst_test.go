@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
 )
 
@@ -85,7 +84,6 @@ func countCheckpointBurstSteps(t *testing.T, shardCount int) *countingReplicaSet
 func TestStepsOfACheckpointBurstAreLinearInTheShardCount(t *testing.T) {
 	t.Parallel()
 	small, large := countCheckpointBurstSteps(t, 40), countCheckpointBurstSteps(t, 400)
-	expectation := knownbug.ExpectFailure(t, "large-purge-stalls-cluster")
-	assert.Less(expectation, large.planCount, 30*small.planCount)
-	assert.Less(expectation, large.pinCount, 30*small.pinCount)
+	assert.Less(t, large.planCount, 30*small.planCount)
+	assert.Less(t, large.pinCount, 30*small.pinCount)
 }

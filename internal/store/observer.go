@@ -109,7 +109,7 @@ func (store listener) OnApplyTaskFinished() { store.Scheduler.CheckBufferGrowth(
 func (store listener) OnCheckpointFinished(finished *replica.Replica) {
 	store.requestCompaction(store.shardsByID[finished.GetShardID()])
 	store.sender.StartTransfers()
-	store.Scheduler.EnforceBudgets()
+	store.Scheduler.HandleFinishedCheckpoint()
 }
 
 func (store listener) OnRemoved(removed *replica.Replica) {

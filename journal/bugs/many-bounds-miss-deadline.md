@@ -20,7 +20,7 @@ and for each earlier retry of the shard. Once that reaches 1 s, the periodic run
 
 **What remains:** The merges still take time in proportion to their number: those five nodes finished 70 to 100 a second, and erased 1,000 shards after 36.3 s. That many bounds, or fewer on slow disks, can therefore exceed
 a deadline of under a minute. A merge that is given up is also offered again only after 10 s, because each attempt may refuse cross-shard writes.
-With 2,000 shards on those three cores, no merge finished in the first minute, with or without the fix: nodes reported each other down. That was not examined.
+A stall with 2,000 shards on those three cores had [another cause](large-purge-stalls-cluster.md).
 Left to try: merge many empty shards in one step, which changes the protocol.
 
 **Test:** `TestPurgeOfManyBoundsIsErasedByItsDeadline` and `TestLastingConflictLimitsTheRateOfOffersForPurgedBounds` in `internal/simulation`.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/table"
@@ -57,7 +58,11 @@ type compactionRequest struct {
 
 type compactionState struct {
 	// requests has the shards with needsCompaction.
-	requests                 []compactionRequest
+	requests []compactionRequest
+	// queue has the requests for which the last startCompactions had no slot, most urgent first. They are also in requests.
+	queue []compactionRequest
+	// queueAge counts the calls of EnforceBudgets since the last startCompactions.
+	queueAge                 int
 	running                  []*lsm.Compaction
 	runningBytes, tableBytes int64
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
@@ -148,7 +153,20 @@ func (scheduler *Scheduler) RequestCompaction(id identity.ShardID, state *ShardS
 	}
 }
 
-// startCompactions runs the most urgent compactions, up to the budget, and sets their rate.
+// planCompaction returns the plan for request, or nil.
+func (scheduler *Scheduler) planCompaction(request compactionRequest, options lsm.PlanOptions, physicalTime hlc.Timestamp) (Shard, *lsm.Compaction) {
+	local, _ := scheduler.Replicas.FindRunningShard(request.id)
+	if local.ShardState != request.state || local.isCompacting {
+		return local, nil
+	}
+	options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
+	options.EraseThrough = scheduler.getErasureTarget(local, options.ReadThreshold, physicalTime)
+	options.IsErasureImminent = !scheduler.compactions.isSpaceNeeded &&
+		scheduler.Erasure.isErasureImminent(local.ID, local.Replica.GetState().GCThreshold, physicalTime)
+	return local, local.Replica.GetMachine().GetTree().PlanCompaction(options)
+}
+
+// startCompactions plans every request, runs the most urgent compactions up to the budget, queues the others, and sets their rate.
 func (scheduler *Scheduler) startCompactions() {
 	type candidate struct {
 		local Shard
@@ -161,27 +179,41 @@ func (scheduler *Scheduler) startCompactions() {
 		backlogBytes += scheduler.getDueBytes(plan)
 	}
 	for _, request := range state.requests {
-		local, _ := scheduler.Replicas.FindRunningShard(request.id)
-		request.state.needsCompaction = local.ShardState == request.state // A replica that is opened later makes a request.
-		if !request.state.needsCompaction || local.isCompacting {
-			continue
-		}
-		options.ReadThreshold = local.Replica.GetCheckpointState().GetReadThreshold()
-		options.EraseThrough = scheduler.getErasureTarget(local, options.ReadThreshold, physicalTime)
-		options.IsErasureImminent = !state.isSpaceNeeded &&
-			scheduler.Erasure.isErasureImminent(local.ID, local.Replica.GetState().GCThreshold, physicalTime)
-		plan := local.Replica.GetMachine().GetTree().PlanCompaction(options)
-		if local.needsCompaction = plan != nil; plan != nil {
+		local, plan := scheduler.planCompaction(request, options, physicalTime)
+		// A replica that is opened later makes a request.
+		request.state.needsCompaction = local.ShardState == request.state && (plan != nil || local.isCompacting)
+		if plan != nil {
 			candidates = append(candidates, candidate{local, plan})
 			backlogBytes += scheduler.getDueBytes(plan)
 		}
 	}
 	state.requests = slices.DeleteFunc(state.requests, func(request compactionRequest) bool { return !request.state.needsCompaction })
 	state.backlogBytes.Store(backlogBytes)
-	for len(candidates) > 0 && len(state.running) < scheduler.CompactionCount {
-		best := slices.MaxFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.plan.Priority, right.plan.Priority) })
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.plan == best.plan })
-		scheduler.runCompaction(best.local, best.plan)
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.plan.Priority, left.plan.Priority) })
+	state.queue, state.queueAge = nil, 0
+	for _, next := range candidates {
+		if len(state.running) < scheduler.CompactionCount {
+			scheduler.runCompaction(next.local, next.plan)
+		} else {
+			state.queue = append(state.queue, compactionRequest{next.local.ID, next.local.ShardState})
+		}
+	}
+}
+
+// fillCompactionSlots starts queued compactions with new plans. It plans every request only once the queue is empty,
+// so that a burst of checkpoints and compactions takes linear time.
+func (scheduler *Scheduler) fillCompactionSlots() {
+	state := &scheduler.compactions
+	for len(state.running) < scheduler.CompactionCount {
+		if len(state.queue) == 0 {
+			scheduler.startCompactions()
+			return
+		}
+		request := state.queue[0]
+		state.queue = state.queue[1:]
+		if local, plan := scheduler.planCompaction(request, scheduler.getSpaceOptions(), scheduler.Clock.GetPhysicalTime()); plan != nil {
+			scheduler.runCompaction(local, plan)
+		}
 	}
 }
 
@@ -207,6 +239,6 @@ func (scheduler *Scheduler) runCompaction(local Shard, compaction *lsm.Compactio
 		}
 		state.reclamationDebtBytes += compaction.ReclamationBytes
 		local.isCompacting = false
-		scheduler.startCompactions()
+		scheduler.fillCompactionSlots()
 	})
 }

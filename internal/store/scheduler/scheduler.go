@@ -26,6 +26,8 @@ const (
 	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
 	leaderQuerySweepCount = 120
 	maxCheckpointCount    = 8
+	// maxVisitsPerCall bounds the mean cost of a frequent call: a pass over n shards runs once in n/maxVisitsPerCall calls.
+	maxVisitsPerCall = 64
 )
 
 // Shard is a shard whose replica is running.
@@ -107,6 +109,8 @@ type Scheduler struct {
 	checkedBufferBytes int64
 	// checkpointedEntryCount is the part of the host's AppliedEntries that checkpoints covered at the last count.
 	checkpointedEntryCount int64
+	// finishedCheckpointCount counts the checkpoints since HandleFinishedCheckpoint last called TruncateLog.
+	finishedCheckpointCount int
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
 	// writtenBytesAtSeal counts the log's writes through the header of the last segment that limitLogOnFullDisk has started.
@@ -153,5 +157,23 @@ func (scheduler *Scheduler) EnforceBudgets() {
 	scheduler.enforceBufferBudget()
 	scheduler.enforceEntryBudget()
 	scheduler.TruncateLog()
-	scheduler.startCompactions()
+	state := &scheduler.compactions
+	if state.queueAge++; state.queueAge*maxVisitsPerCall >= len(state.queue) {
+		scheduler.startCompactions()
+	} else {
+		scheduler.fillCompactionSlots()
+	}
+}
+
+// HandleFinishedCheckpoint starts the work that has waited for a checkpoint. All replicas may finish one at the same time,
+// so it leaves most passes over the waiting compactions and the log's pins to the periodic EnforceBudgets.
+func (scheduler *Scheduler) HandleFinishedCheckpoint() {
+	scheduler.enforceBufferBudget()
+	scheduler.enforceEntryBudget()
+	scheduler.finishedCheckpointCount++
+	if scheduler.finishedCheckpointCount*maxVisitsPerCall >= scheduler.Replicas.GetShardCount() {
+		scheduler.finishedCheckpointCount = 0
+		scheduler.TruncateLog()
+	}
+	scheduler.fillCompactionSlots()
 }
