@@ -19,6 +19,9 @@ Finished checkpoints truncate the log once for each 64 of the node's shards, in 
 | Plans | 2,311 | 249,559 | 256 | 5,068 |
 | Visits of the log's pins | 862 | 64,063 | 862 | 9,972 |
 
+With 2,000 shards on three cores, the slowest write to a shard outside the purge now took 204 ms with a deadline of 30 s, and 228 ms with one of 24 h.
+That many merges still [miss a deadline of 30 s](many-bounds-miss-deadline.md).
+
 **Failed attempt:** The queue with a pass every 100 ms ended the stall, but was still quadratic, with 15,437 plans at 400 shards.
 
 **Test:** `TestStepsOfACheckpointBurstAreLinearInTheShardCount` in `internal/store`.
