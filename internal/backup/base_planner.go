@@ -204,7 +204,7 @@ func (planner *basePlanner) getBaseAge(every time.Duration) time.Duration {
 	return max(every-writer.getLiveMargin()-idleRoundCount*writer.Tuning.LedgerInterval-every/queueDivisor, every/4)
 }
 
-// listRequests returns one request for each part of each due span.
+// listRequests returns one request for each part of each due span, in the order of sortByBaseAge.
 func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 	var started []keyspan.Span
 	for _, run := range planner.listUnpublishedRuns() {
@@ -217,6 +217,7 @@ func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 			requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
 		}
 	}
+	sortByBaseAge(requests, planner.survey.dueRegions)
 	return requests
 }
 

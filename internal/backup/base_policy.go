@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 const maxListedPeriodCount, maxListedStaleBytes, maxListedStaleCount = 1000, 32 << 10, 20
@@ -29,6 +30,8 @@ type basePolicy struct {
 // baseSurvey is the result of a basePolicy.
 type baseSurvey struct {
 	dueSpans []keyspan.Span
+	// dueRegions divides dueSpans by the timestamp of the newest base, which is zero without one. It is in key order.
+	dueRegions []watermark.Span
 	// baseTimestamp is that of BackupStatus, and coveredThrough the newest time at which all keys are covered.
 	baseTimestamp, coveredThrough uint64
 
@@ -58,6 +61,7 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 		if period.Base.GetEndTimestamp() < policy.requested ||
 			policy.every > 0 && (loss != nil || policy.isScheduled(region, period, held.GetLowestIn(region.Span))) {
 			survey.dueSpans = append(survey.dueSpans, region.Span)
+			survey.dueRegions = append(survey.dueRegions, watermark.Span{Span: region.Span, Timestamp: hlc.Timestamp(period.Base.GetEndTimestamp())})
 			survey.hasRepeatedGap = survey.hasRepeatedGap || policy.every > 0 && policy.isRepeatedGap(region, period)
 		}
 	}

@@ -6,8 +6,23 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
+
+// sortByBaseAge sorts requests by the newest base of their keys in dueRegions, oldest first. Unlike the queue, this order survives a leader change.
+// The oldest base of a request would not do: one key that always fails would keep its whole shard first.
+func sortByBaseAge(requests []*backuppb.WorkRequest, dueRegions []watermark.Span) {
+	getSpan := func(region watermark.Span) keyspan.Span { return region.Span }
+	timestamps := make(map[*backuppb.WorkRequest]hlc.Timestamp, len(requests))
+	for _, request := range requests {
+		for _, region := range findOverlapping(dueRegions, getSpan, request.WriteBase.Span.GetKeySpan()) {
+			timestamps[request] = max(timestamps[request], region.Timestamp)
+		}
+	}
+	slices.SortStableFunc(requests, func(left, right *backuppb.WorkRequest) int { return cmp.Compare(timestamps[left], timestamps[right]) })
+}
 
 // orderBaseRequests returns the queue that replaces previous. Keys keep their turn, and newly due ones follow, so no span starves
 // behind those that fail or are due again. The requests that overlap unreadSpans are deferred, because their shards have not answered.

@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 func TestNewPlanKeepsTheTurnOfEachKey(t *testing.T) {
@@ -47,4 +48,20 @@ func TestNewPlanKeepsTheTurnOfEachKey(t *testing.T) {
 			require.Equal(t, parseSpans(test.expected), actual)
 		})
 	}
+}
+
+func TestRequestsAreSortedByTheirNewestBase(t *testing.T) {
+	makeSpan := func(bounds string) keyspan.Span {
+		return keyspan.Span{Start: []byte(bounds[:1]), End: []byte(bounds[1:])}
+	}
+	regions := []watermark.Span{
+		{Span: makeSpan("ab")}, {Span: makeSpan("bc"), Timestamp: 3}, {Span: makeSpan("ce"), Timestamp: 2}, {Span: makeSpan("fg")},
+	}
+	var requests []*backuppb.WorkRequest
+	for _, bounds := range []string{"ac", "cd", "de", "fg"} {
+		requests = append(requests, &backuppb.WorkRequest{WriteBase: &backuppb.Run{Span: pb.NewSpan(makeSpan(bounds))}})
+	}
+	expected := []*backuppb.WorkRequest{requests[3], requests[1], requests[2], requests[0]}
+	sortByBaseAge(requests, regions)
+	require.Equal(t, expected, requests)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // rotateDirectoryLeader transfers the directory's leadership to the next machine transferCount times, and runs for interval after each.
@@ -50,7 +49,7 @@ func TestEveryKeyGetsBasesWhileTheDirectoryLeaderChanges(t *testing.T) {
 			}
 		}
 	}
-	assert.Empty(knownbug.ExpectFailure(t, "leader-changes-starve-last-keys"), starvedIndexes)
+	assert.Empty(t, starvedIndexes)
 }
 
 func TestUnresolvedWritesDelayNoBaseWhileTheDirectoryLeaderChanges(t *testing.T) {

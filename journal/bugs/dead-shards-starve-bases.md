@@ -15,4 +15,4 @@ A request whose keys have all been unresolved for 5 s fails at once. While each 
 **Tests:** `TestUnresolvedWritesDelayNoBaseOfLaterKeys` in `internal/simulation`, and `TestNewPlanKeepsTheTurnOfEachKey` in `internal/backup`.
 A simulation of 200 unavailable shards on seven nodes did not show the bug.
 
-**Cost:** Each plan sorts the queue twice. A new leader of the directory starts in key order again.
+**Cost:** Each plan sorts the queue twice. A new leader of the directory started in key order again, which was [another bug](leader-changes-starve-last-keys.md).

@@ -1,12 +1,19 @@
-# With a short `--every`, changes of the directory's leader keep the last keys from getting a base
+# With a short `--every`, changes of the directory's leader kept the last keys from getting a base
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the operator's tools, on real processes. 0.11.0 has it too.
 
 **How it showed:** With 120 shards, `--every 1min`, `--backup-rate 1MiB` and a new leader of the directory every 25 s, about 24 shards had over 80 bases after 175 s.
 The others had none, so the restore was refused.
 
-**Cause:** The [order of the due spans](frequent-bases-starve-last-keys.md) exists only in the planner's queue. Each new leader, and each reload of the ledger, starts in key order, where the first keys are due again.
+**Cause:** The [order of the due spans](frequent-bases-starve-last-keys.md) existed only in the planner's queue. Each new leader, and each reload of the ledger, started in key order, where the first keys were due again.
 
-**Test:** `TestEveryKeyGetsBasesWhileTheDirectoryLeaderChanges` in `internal/simulation`, an expected failure.
+**Fix:** New requests are sorted by the newest base that the catalog has for their keys, oldest first. Queued keys still keep their turn, and the requests for [unavailable shards](dead-shards-starve-bases.md) still come last.
+
+A leader change still discards the runs in progress. So the same scenario now gives 54 shards one base each in 175 s, and its restore is still refused at that time. Without leader changes, it writes 132 bases.
+
+**Tests:** `TestEveryKeyGetsBasesWhileTheDirectoryLeaderChanges` in `internal/simulation`, and `TestRequestsAreSortedByTheirNewestBase` in `internal/backup`.
+`TestUnresolvedWritesDelayNoBaseWhileTheDirectoryLeaderChanges` checks that keys which always fail, and so have the oldest bases, do not starve the others.
+
+**Cost:** Each plan sorts its requests once more, and keeps a timestamp for each due region. No format changes.
