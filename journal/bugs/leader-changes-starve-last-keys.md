@@ -11,7 +11,8 @@ The others had none, so the restore was refused.
 
 **Fix:** New requests are sorted by the newest base that the catalog has for their keys, oldest first. Queued keys still keep their turn, and the requests for [unavailable shards](dead-shards-starve-bases.md) still come last.
 
-A leader change still discards the runs in progress. So the same scenario now gives 54 shards one base each in 175 s, and its restore is still refused at that time. Without leader changes, it writes 132 bases.
+The scenario on real processes still ends with a refused restore: on a loaded machine, 54 shards got one base each in 175 s, and none got two. Without leader changes it wrote 132 bases.
+The likely reason is that a leader change discards the runs in progress. A copy with 48 shards passes with and without the fix.
 
 **Tests:** `TestEveryKeyGetsBasesWhileTheDirectoryLeaderChanges` in `internal/simulation`, and `TestRequestsAreSortedByTheirNewestBase` in `internal/backup`.
 `TestUnresolvedWritesDelayNoBaseWhileTheDirectoryLeaderChanges` checks that keys which always fail, and so have the oldest bases, do not starve the others.
