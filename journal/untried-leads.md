@@ -40,7 +40,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Later writes are not ordered after a policy's timestamp, and `createSeal` does not wait for a feed's start. | `/clients/` |
 | A cutoff can equal the highest logged timestamp, so `import --exported-at now` could tie with a stored row. | `coordinator/cutoff.go` |
 | After `--allow-missing`, a legal hold over the missing span lists its whole history, but reads no row, and the plan prints no `Shortened hold`. Seen once. | `backup/` |
-| A later purge that lies wholly in a missing span can be named by `--undo`, and returns no row. | `backup/undone_purges.go` |
+| A merge at cluster version 5 drops the source's unlogged gaps, so a restore can mix the histories of its old disks. | `shard/log_gap_spans.go` |
+| A change of the directory's leader discards the bases in progress, so one that outlasts every leader never finishes. | `backup/dispatcher.go` |
 | An undo within 2 s of another uses the cached check of the ledger, so it can mark its purge in an outage. Seen once. | `backup/receipts.go` |
 | The GC threshold passed the change files within 12 s of an outage's end, instead of 60 s. Seen twice, with balancing. | `store/scheduler/backup_wait.go` |
 | Bases ignore a shard's unlogged gaps, and a repeated `SetClusterVersion` may mark a resolved purge as unresolved. | `shard/log_gaps.go` |
@@ -144,6 +145,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A feed's large row may never get its turn while a shard without a quorum holds `resolved` back. | `feed/memory.go` |
 | `EDQUOT` matches no check for a full disk. | `store/diskspace` |
 | With the bound after a lost shard stuck, a later purge was erased in 35 s, against a deadline of 20 s. Seen once. | `directory/purged_bounds.go` |
+| `flushLargestBuffers` and `enforceEntryBudget` visit every shard for each checkpoint while their budget is exceeded. | `store/scheduler` |
 
 ## Remainders without a test
 

@@ -701,3 +701,12 @@
 | [With right clocks, a logged offset delayed all retention at a later election](stored-offset-delays-retention.md) | partly fixed |
 | [After a recovery, the repository listed a time that could not be restored](successor-base-precedes-start.md) | fixed |
 | [A shard on disks from before `upgrade finalize` records no gap](unfinalized-disks-record-no-gap.md) | partly fixed |
+| [A purge of 1,200 or more shards stalls every tenant](large-purge-stalls-cluster.md) | fixed |
+| [A feed of small rows that resumes 3 s behind waits for stalled catch-ups](late-feed-waits-for-stalled-catch-ups.md) | partly fixed |
+| [With a short `--every`, changes of the directory's leader kept the last keys from getting a base](leader-changes-starve-last-keys.md) | fixed |
+| [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | open |
+| [A merge after a power loss keeps a successor from continuing the backups](merged-gap-stops-successor-backups.md) | fixed |
+| [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | open |
+| [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | open |
+| [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
+| [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | open |

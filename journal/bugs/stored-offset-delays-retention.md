@@ -29,3 +29,6 @@ On real processes, both triggers then had lags of 5 and 4 s, in one run each.
 
 **Cost:** A field of the setting `clock_history` and of the reports, from cluster version 6. The setting has up to 64 readings of about 30 bytes, and is written when one is new.
 A leader imports another boot's offset 2 s after it has first read the setting, so a backup file with a low timestamp is unprotected for that much longer.
+
+**A third remainder:** A model tester let a shard lose its quorum during such a write. The follower that had logged the offset, but not applied it, later led and took it as just made.
+Another shard's rows went 52 to 53 s late, in four of four runs. A node could make its reading when it appends the entry. The expected failure is `TestUnappliedOffsetOfRightClocksDelaysNoRow`.
