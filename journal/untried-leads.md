@@ -48,6 +48,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Automatic splits and those of holds mark bounds without a deletion, which widens what is left of [a merge after a power loss](bugs/merge-breaks-backup.md). | `shard/log_gap_spans.go` |
 | Later writes can join a logged offset without a clock and leave it unchanged, so a node may not import it again. It needs over 32 boots, or no boot ID. | `purge/clockhistory` |
 | `recover` deletes the entries that follow an absent segment of a shard without a copy, which needs an absent table too. | `store/repair` |
+| With over 20 stale spans, a restore may mark a policy's earlier purges. An earlier purge across a stale span may be only partly undone. | `backup/undone_purges.go` |
 
 ## Could crash, hang or break another promise
 
@@ -189,4 +190,5 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The 200,000 seeds and the full-size chaos scenarios have not run since release 0.9.0. | `simulation/`, `chaos/` |
 | The fix for a [repeated seal](bugs/seal-reserve-never-refunded.md) was only read by a second model. Steps of the clocks run only in the simulation. | `purge/`, `replica/` |
 | `TestNoCutoffCoversAYoungRow` has no uptime readings, and no random seed undoes the purge of a counter. | `purge/clockhistory`, `simulation/` |
+| A rebooted voter that reports before the others, with logged clock offsets of five boots. It delayed a row in one seed of eleven. | `simulation/` |
 | The conformance suite has no concurrent calls. The clients' own suites test bursts, queues and the start of feeds. | `/clients/conformance` |

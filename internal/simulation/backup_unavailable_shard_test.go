@@ -83,6 +83,9 @@ func (source *backupCluster) requireRestoreWithoutShard(missing keyspan.Span) {
 	require.Equal(t, pb.RestoreState_RESTORE_STATE_COMPLETE, target.waitForRestore().State)
 	target.runFor(time.Second)
 	require.False(t, target.hasKeyInRestoreRecord(missing.Start))
+	recorded := target.waitForRestore().StaleSpans
+	require.Len(t, recorded, 1)
+	require.Zero(t, recorded[0].Timestamp)
 	require.Len(t, restore.StaleSpans, 1)
 	require.True(t, missing.Equal(restore.StaleSpans[0].Span.GetKeySpan()))
 	require.Zero(t, restore.StaleSpans[0].Timestamp)

@@ -12,7 +12,8 @@ watermarks get no step at that key. Only a leader clears the mark, and a lost sh
 
 **Fix:** The mark of a lost shard limits only that shard's span. `erased` stays true for keys: every key with the start key as a prefix sorts at or after it, so none is in the
 previous shard, and a purge that covers the start key overlaps the span that keeps its limit. The step in the watermarks adds only a key that the shard's descriptor keeps for good.
-If a later recovery revives the shard and the bound is merged away, the step is that of [a known bug](known-bound-in-watermarks.md), by reading.
+If a later recovery revives the shard and the bound is merged away, the step is that of [a known bug](known-bound-in-watermarks.md). A model tester found the key in `directory-cache`
+for seconds after `erased` in four of four such runs, and in none of three on 0.11.0. The fix stays, because without it the previous shard's purges are never confirmed.
 The bound at the lost shard's other end is [a separate bug](lost-shard-keeps-next-bound.md).
 
 **Test:** `TestMarkedBoundOfALostShardDelaysNoErasureInThePreviousShard` in `internal/simulation`. It also searches the disks for the purged key and value.
