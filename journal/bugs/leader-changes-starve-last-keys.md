@@ -11,7 +11,8 @@ The others had none, so the restore was refused.
 
 **Fix:** New requests are sorted by the newest base that the catalog has for their keys, oldest first. Queued keys still keep their turn, and the requests for [unavailable shards](dead-shards-starve-bases.md) still come last.
 
-The scenario on real processes still ends with a refused restore: on a loaded machine, 54 shards got one base each in 175 s, and none got two. Without leader changes it wrote 132 bases.
+On real processes, side by side, the scenario wrote 152 bases with the fix and restored all rows. Without it, it wrote 158, and the last 60 shards had none.
+An earlier run with the fix shared its cores with other tests: 54 shards got one base each, and the restore was refused. Its control without leader changes wrote 132 bases.
 The likely reason is that a leader change discards the runs in progress. A copy with 48 shards passes with and without the fix.
 
 **Tests:** `TestEveryKeyGetsBasesWhileTheDirectoryLeaderChanges` in `internal/simulation`, and `TestRequestsAreSortedByTheirNewestBase` in `internal/backup`.
