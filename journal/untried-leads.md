@@ -49,6 +49,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Later writes can join a logged offset without a clock and leave it unchanged, so a node may not import it again. It needs over 32 boots, or no boot ID. | `purge/clockhistory` |
 | `recover` deletes the entries that follow an absent segment of a shard without a copy, which needs an absent table too. | `store/repair` |
 | With over 20 stale spans, a restore may mark a policy's earlier purges. An earlier purge across a stale span may be only partly undone. | `backup/undone_purges.go` |
+| A newer, wider purge beyond the history may hide the rows of a purge that an undo has marked. | `cli/importer/undo.go` |
+| With clocks that are ahead, a lost run of change files may pass the end of its log gap. | `backup/repository/log_gaps.go` |
 
 ## Could crash, hang or break another promise
 
@@ -147,6 +149,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | `EDQUOT` matches no check for a full disk. | `store/diskspace` |
 | With the bound after a lost shard stuck, a later purge was erased in 35 s, against a deadline of 20 s. Seen once. | `directory/purged_bounds.go` |
 | `flushLargestBuffers` and `enforceEntryBudget` visit every shard for each checkpoint while their budget is exceeded. | `store/scheduler` |
+| A tenant's undo prints "has no hold" although it then creates its holds. Seen. | `cli/purge_undo.go` |
 
 ## Remainders without a test
 

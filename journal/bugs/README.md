@@ -710,3 +710,4 @@
 | [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | open |
 | [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | open |
+| [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |

@@ -143,11 +143,12 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	if err == nil {
 		undoneIDs, err = importer.markTarget(ctx, target, false)
 	}
-	var progress Progress
-	if err == nil {
-		progress, err = undo.loadRows(ctx, undoneIDs)
+	if err != nil {
+		undo.releaseHolds(!errors.Is(err, client.ErrPermissionDenied))
+		return Progress{}, err
 	}
-	undo.releaseHolds(err != nil && !errors.Is(err, client.ErrPermissionDenied))
+	progress, err := undo.loadRows(ctx, undoneIDs)
+	undo.releaseHolds(err != nil) // After a denial too: the marks are final, and another user can load the rows.
 	return progress, err
 }
 
