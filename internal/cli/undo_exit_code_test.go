@@ -12,17 +12,12 @@ import (
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
 
-// killingOutput kills node when it receives notice.
-type killingOutput struct {
-	t      *testing.T
-	node   *local.Node
-	notice string
-}
+// afterPolicyStop is the standard error of an undo. It runs itself when the undo has stopped its policy.
+type afterPolicyStop func()
 
-func (output killingOutput) Write(text []byte) (int, error) {
-	output.t.Logf("%s", text)
-	if bytes.Contains(text, []byte(output.notice)) {
-		assert.NoError(output.t, output.node.Kill())
+func (callback afterPolicyStop) Write(text []byte) (int, error) {
+	if bytes.Contains(text, []byte("now keeps its rows forever")) {
+		callback()
 	}
 	return len(text), nil
 }
@@ -33,5 +28,5 @@ func TestUndoThatFailsAfterItsFirstChangeHasAnUnknownOutcome(t *testing.T) {
 	runner, node := newCommandRunner(t, cluster), cluster.Nodes[0]
 	runner.exportRows("policy/", 2)
 	arguments := []string{"--endpoints", node.Address, "purge", "undo", runner.startPolicy("policy/").PolicyID, "--yes"}
-	require.Equal(t, exitOutcomeUnknown, Run(arguments, nil, io.Discard, killingOutput{t, node, "now keeps its rows forever"}))
+	require.Equal(t, exitOutcomeUnknown, Run(arguments, nil, io.Discard, afterPolicyStop(func() { assert.NoError(t, node.Kill()) })))
 }

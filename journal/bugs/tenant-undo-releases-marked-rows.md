@@ -9,11 +9,13 @@ and released its holds, so an administrator's rerun returned only 5 of 215 rows.
 
 **Cause:** A read below the history needs `read-held`, also under the undo's own hold, and nothing checks that before the marks. Any denial released the holds.
 
-**Fix:** A denial after the marks keeps the holds, as any other failure does. An administrator's rerun within an hour then loads the rows.
+**Fix:** From the first mark on, a denial keeps the holds, as any other failure does. An administrator's rerun within an hour then loads the rows.
+The first version began after the last mark, and another model tester lost 320 rows by a revocation between two marks.
 
 **What is left:** The user's own undo still fails, as do its reruns, and the rows are lost if no user with `read-held` repeats it in time. Left to try: without that permission, omit the
 purges that are denied or about to leave the history; or let an undo read the rows that its own marks name.
 
 **Test:** `TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks` in `internal/cli`. It requires the rows after the administrator's rerun, and the user's exit code is its expected failure.
+`TestUndoKeepsItsHoldIfAMarkIsDenied` has the revocation.
 
-**Cost:** After a denial or revocation during the loads, the holds delay erasure in their spans for up to an hour.
+**Cost:** After a denial or revocation during the marks or loads, the holds delay erasure in their spans for up to an hour.

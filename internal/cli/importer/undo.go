@@ -139,15 +139,15 @@ func (undo *Undo) Run(ctx context.Context) (Progress, error) {
 	if err == nil { // The policy may have purged since the plan, outside the holds.
 		err = undo.holdPurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
 	}
-	var undoneIDs map[string][]string
-	if err == nil {
-		undoneIDs, err = importer.markTarget(ctx, target, false)
-	}
 	if err != nil {
 		undo.releaseHolds(!errors.Is(err, client.ErrPermissionDenied))
 		return Progress{}, err
 	}
-	progress, err := undo.loadRows(ctx, undoneIDs)
+	var progress Progress
+	undoneIDs, err := importer.markTarget(ctx, target, false)
+	if err == nil {
+		progress, err = undo.loadRows(ctx, undoneIDs)
+	}
 	undo.releaseHolds(err != nil) // After a denial too: the marks are final, and another user can load the rows.
 	return progress, err
 }
