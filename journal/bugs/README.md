@@ -711,3 +711,6 @@
 | [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | open |
 | [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |
+| [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | open |
+| [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
+| [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |

@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+func TestLastKeysOfALargeShardGetABaseWhileTheDirectoryLeaderChanges(t *testing.T) {
+	t.Parallel()
+	const rowCount = 500 // A run has 256 pages of one row each.
+	source := startConfiguredBackupCluster(t, func(parameters *parameters) {
+		parameters.historyDuration, parameters.erasureDeadline = time.Minute, 67*time.Second
+	})
+	source.backupTuning.PageBytes, source.backupTuning.BytesPerSecond, source.backupTuning.WorkTimeout = 1, 80, time.Minute // A run takes 3.2 s.
+	source.restartWithRestrictedStore()
+	for number := range rowCount {
+		request := source.makePuts(1)
+		request.Mutations[0].Key = formatNumberedKey(number, "row")
+		require.Nil(t, source.tryWrite(request))
+	}
+	require.Nil(t, source.trySchedule(4, 600))
+	source.rotateDirectoryLeader(10, 5*time.Second)
+	lastKey := formatNumberedKey(rowCount-1, "row")
+	require.True(t, source.hasBaseAfter(formatNumberedKey(0, "row"), 0))
+	assert.True(knownbug.ExpectFailure(t, "leader-changes-starve-shard-suffix"), source.hasBaseAfter(lastKey, 0))
+	source.runFor(15 * time.Second)
+	require.True(t, source.hasBaseAfter(lastKey, 0), "the last key has no base after 15 s without a leader change")
+}
