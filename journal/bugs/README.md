@@ -714,3 +714,4 @@
 | [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | open |
 | [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
 | [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |
+| [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |

@@ -137,9 +137,10 @@ func (connection *MeteredConnection) Read(buffer []byte) (int, error) {
 		connection.mutex.Unlock()
 		slotError := connection.inbound.Slots.Acquire(connection.lifetime, connection.user, 1)
 		connection.mutex.Lock()
-		if slotError == nil {
-			connection.slotTimer, connection.intervalBytes, connection.isSlotExpired = time.AfterFunc(SlotInterval, connection.checkProgress), 0, false
+		if slotError != nil { // Close has begun, and further reads would not be metered.
+			return count, net.ErrClosed
 		}
+		connection.slotTimer, connection.intervalBytes, connection.isSlotExpired = time.AfterFunc(SlotInterval, connection.checkProgress), 0, false
 	}
 	return count, err
 }

@@ -10,6 +10,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// unclosedConnection stands for a socket whose Close has not taken effect yet.
+type unclosedConnection struct{ net.Conn }
+
+func (unclosedConnection) Close() error { return nil }
+
+func TestReadThatWaitsForASlotFailsAtClose(t *testing.T) {
+	inbound := newInboundBudget(16 << 20)
+	require.NoError(t, inbound.Slots.Acquire(t.Context(), "", 1))
+	clientSocket, serverSocket := net.Pipe()
+	defer clientSocket.Close()
+	connection, readError := newMeteredConnection(unclosedConnection{serverSocket}, inbound, &ResponseBudget{}), make(chan error)
+	go func() { _, _ = clientSocket.Write(make([]byte, 2*maxUnmeteredBytes)) }()
+	go func() {
+		_, err := connection.Read(make([]byte, 2*maxUnmeteredBytes))
+		readError <- err
+	}()
+	require.Eventually(t, func() bool { return inbound.Slots.CountWaiters() == 1 }, time.Minute, time.Millisecond)
+	require.NoError(t, connection.Close())
+	require.ErrorIs(t, <-readError, net.ErrClosed)
+}
+
 func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
 	const connectionCount, partBytes = 32, 32 << 10
 	inbound := newInboundBudget(16 << 20)
