@@ -315,8 +315,8 @@ func (export *exporter) loadLine(line *rowfile.Line, span keyspan.Span, timestam
 		err = errors.New("the key is out of order, so the file was edited")
 	}
 	export.remaining.Start, export.olderThan = keyspan.GetSuccessor(key), 0
-	if commit := cmp.Or(line.LoadedTimestamp, line.Timestamp); export.hasVersions && commit > export.header.StartTimestamp {
-		export.remaining.Start, export.olderThan = key, commit
+	if export.hasVersions {
+		export.remaining.Start, export.olderThan = key, cmp.Or(line.LoadedTimestamp, line.Timestamp)
 	}
 	export.rowCount++
 	return err

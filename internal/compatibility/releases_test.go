@@ -21,7 +21,7 @@ const (
 )
 
 // sourceArchives has the source of the baseline, which scripts/set-baseline writes, of the releases since, and of the first with rolling upgrades.
-var sourceArchives = []string{"baseline.tar.gz", "release-0.11.0.tar.gz", "release-0.10.0.tar.gz", "release-0.7.0.tar.gz"}
+var sourceArchives = []string{"baseline.tar.gz", "release-0.12.0.tar.gz", "release-0.11.0.tar.gz", "release-0.10.0.tar.gz", "release-0.7.0.tar.gz"}
 
 // runForEachRelease runs test as a subtest for each of sourceArchives.
 func runForEachRelease(t *testing.T, test func(t *testing.T, sourceArchive string)) {

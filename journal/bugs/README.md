@@ -683,7 +683,7 @@
 | [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
 | [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | partly fixed |
 | [The erasure of a person missed the versions of a shard with older history](erasure-misses-rows-of-lagging-shard.md) | fixed |
-| [The erasure of a person misses versions if a node that is cut off lists the shards](erasure-uses-stale-shards.md) | open |
+| [The erasure of a person misses versions if a node that is cut off lists the shards](erasure-uses-stale-shards.md) | fixed |
 | [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
 | [A recovery gave up the purges between old power losses](joined-gaps-give-up-purges.md) | fixed |
 | [A live undo exited with 5, "not applied", after it had marked its purge](live-undo-exits-unchanged.md) | fixed |

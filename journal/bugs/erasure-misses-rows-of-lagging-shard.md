@@ -9,9 +9,9 @@ GC thresholds that merely advance at different times did the same.
 
 **Cause:** The [rewritten script](erasure-misses-expiring-messages.md) exported the whole tenant, from the highest GC threshold of its shards. An undo needs only those of its own shards.
 
-**Fix:** The script divides the tenant at the bounds of shards and holds, and exports each part. That replaces its second pass over the holds.
-By reading, a shard that splits during the script, and whose parts then advance apart before their export, still has the gap.
+**Fix:** The script first divided the tenant at the bounds of shards and holds, and exported each part. That [depended on a current list of shards](erasure-uses-stale-shards.md),
+so the export now starts each shard at its own threshold.
 
 **Test:** `TestProcedureErasesAPersonFromAShardWithOlderHistory` in `internal/cli`.
 
-**Cost:** One export, with its hold, for each shard of the tenant. Not measured.
+**Cost:** That of [the later fix](erasure-uses-stale-shards.md).
