@@ -28,7 +28,7 @@ func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.
 		err = restore.runLiveRestore(ctx, cluster, runner, planned)
 	}
 	if errors.Is(err, client.ErrBelowGCThreshold) {
-		return newInputError("%v; --allow-lost-deletes accepts that", err)
+		return newInputError("%w; --allow-lost-deletes accepts that", err)
 	}
 	return err
 }
@@ -122,29 +122,30 @@ func (restore *restoreCommand) listPolicyIDs() (policyIDs []string) {
 // runLiveRestore keeps the point deletes after the restored time while it loads. Only a hold keeps those that an undone purge hides.
 func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *client.Client, runner *importer.Importer, planned *pb.Restore) error {
 	span, asOf := restore.source.Span.GetKeySpan(), client.Timestamp(planned.GetLowestTimestamp())
-	releaseHold, err := func(bool) {}, error(nil)
-	if len(planned.Source.UndonePurges) == 0 || restore.allowsLostDeletes {
+	purgeIDs := planned.Source.UndonePurges
+	if len(purgeIDs) == 0 || restore.allowsLostDeletes {
 		defer runner.StartTemporaryJobs(ctx, []keyspan.Span{span}, asOf)()
-	} else if _, releaseHold, err = restore.holdHistory(ctx, span, asOf); err != nil {
-		return err
+	} else {
+		_, release, err := restore.holdHistory(ctx, span, asOf)
+		if err != nil {
+			return err
+		}
+		runner.Changes.AddHold(release)
 	}
 	restore.mayHaveChanged.Store(true)
 	for _, policyID := range restore.listPolicyIDs() {
 		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
-			releaseHold(false)
-			return err
+			return runner.Changes.Finish(err)
 		}
 	}
 	printProgress := restore.makeProgressLimiter()
-	progress, err := restore.visitPages(ctx, cluster, &restore.source, false, func(_ *pb.RestoreSpanResponse, progress importer.Progress) bool {
+	runner.Changes.BeginMarks(purgeIDs...) // The first page marks them, and any later purges of the policies.
+	progress, err := restore.visitPages(ctx, cluster, &restore.source, false, func(page *pb.RestoreSpanResponse, progress importer.Progress) bool {
+		runner.Changes.ConfirmMarks(page.Restore.Source.UndonePurges...)
 		printProgress("%s are loaded.", formatCount(progress.Loaded, "row"))
 		return false
 	})
-	releaseHold(err != nil)
-	// The check of the ledger may have failed after a policy was stopped, or after an earlier attempt of the first page marked the purges.
-	if getExitCode(err) == exitPreconditionFailed && len(restore.source.UndonePurges) > 0 {
-		return exitError{err, exitUnavailable}
-	} else if err != nil {
+	if err := runner.Changes.Finish(err); err != nil {
 		return err
 	}
 	return restore.printLoadResult(progress, 0)

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/importer"
 )
 
 const restoreFailureMessage = "the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, or use a new cluster"
@@ -129,33 +130,25 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 	} else if err == nil {
 		err = restore.confirmPlan(planned, "Restore this into the cluster, whose writes and purges the repository will not get?")
 	}
-	staleSpans := planned.GetStaleSpans()
-	if err == nil {
-		request.IsDryRun, request.ObservesWriter, request.ExpectedWriterState = false, false, planned.WriterState
-		planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
-	}
 	if err != nil {
 		return err
+	}
+	staleSpans := planned.StaleSpans
+	var changes importer.UndoChanges
+	changes.BeginMarks(planned.Source.UndonePurges...)
+	request.IsDryRun, request.ObservesWriter, request.ExpectedWriterState = false, false, planned.WriterState
+	planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
+	if errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrPreconditionFailed) || errors.Is(err, client.ErrPermissionDenied) {
+		return err // The cluster has refused to start the restore.
+	} else if err != nil {
+		return changes.Finish(err)
 	} else if planned.State < pb.RestoreState_RESTORE_STATE_COMPLETE { // A repeated call may find it ended.
 		staleSpans = planned.StaleSpans
 	}
-	printProgress := restore.makeProgressLimiter()
-	status, err := restore.waitForBackupStatus(ctx, cluster, func(status *pb.BackupStatus) bool {
-		printProgress("The restore is %s.", status.Restore.DescribeProgress())
-		return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_COMPLETE || status.Restore.GetHasFailed()
-	})
+	status, err := restore.waitForRestore(ctx, cluster)
 	switch result := status.GetRestore(); {
-	case err != nil && ctx.Err() != nil:
-		return err
-	case errors.Is(err, client.ErrPermissionDenied):
-		return newExitError(exitOutcomeUnknown, "the restore has started, and the backup's roles may have replaced the cluster's; "+
-			"follow it with 'tidemark status' as one of their users: %v", err)
 	case err != nil:
-		return newExitError(exitOutcomeUnknown, "the restore has started, and continues without this command: %v", err)
-	case result.HasFailed && result.TakeOver:
-		return newExitError(exitOutcomeUnknown, "%s; the repository's writer may be fenced: %s", restoreFailureMessage, result.Error)
-	case result.HasFailed:
-		return newInputError("%s: %s", restoreFailureMessage, result.Error)
+		return changes.Finish(err)
 	case result.State == pb.RestoreState_RESTORE_STATE_CANCELLED:
 		return newInputError("the restore has written nothing: %s", result.Error)
 	case result.TakeOver && status.IsFenced:
@@ -169,4 +162,27 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 		restore.printPlan(writer, status.Restore)
 		printRow(writer, "Next:", restoreNextStep)
 	})
+}
+
+// waitForRestore returns the status of a restore that is complete or cancelled.
+func (restore *restoreCommand) waitForRestore(ctx context.Context, cluster *client.Client) (*pb.BackupStatus, error) {
+	printProgress := restore.makeProgressLimiter()
+	status, err := restore.waitForBackupStatus(ctx, cluster, func(status *pb.BackupStatus) bool {
+		printProgress("The restore is %s.", status.Restore.DescribeProgress())
+		return status.Restore.GetState() >= pb.RestoreState_RESTORE_STATE_COMPLETE || status.Restore.GetHasFailed()
+	})
+	switch result := status.GetRestore(); {
+	case err != nil && ctx.Err() != nil:
+		return nil, err
+	case errors.Is(err, client.ErrPermissionDenied):
+		return nil, newExitError(exitOutcomeUnknown, "the restore has started, and the backup's roles may have replaced the cluster's; "+
+			"follow it with 'tidemark status' as one of their users: %v", err)
+	case err != nil:
+		return nil, newExitError(exitOutcomeUnknown, "the restore has started, and continues without this command: %v", err)
+	case result.HasFailed && result.TakeOver:
+		return nil, newExitError(exitOutcomeUnknown, "%s; the repository's writer may be fenced: %s", restoreFailureMessage, result.Error)
+	case result.HasFailed:
+		return nil, newInputError("%s: %s", restoreFailureMessage, result.Error)
+	}
+	return status, nil
 }

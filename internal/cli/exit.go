@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/cli/importer"
 )
 
 // The exit codes, as documented in docs/cli.md.
@@ -74,7 +75,9 @@ var exitCodeByStatusCode = map[codes.Code]int{
 
 func getExitCode(err error) int {
 	code := exitCodeByStatusCode[status.Code(err)]
-	if exit, found := errors.AsType[exitError](err); found {
+	if _, found := errors.AsType[*importer.IncompleteUndoError](err); found {
+		code = exitOutcomeUnknown
+	} else if exit, found := errors.AsType[exitError](err); found {
 		code = exit.code
 	} else if errors.Is(err, client.ErrClusterReplaced) {
 		code = exitOutcomeUnknown

@@ -123,7 +123,6 @@ func (app *app) newImporter(ctx context.Context) (*importer.Importer, error) {
 	app.addEndpoints(routes)
 	return &importer.Importer{
 		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false), HoldHistory: app.holdHistory,
-		OnUndoChange: func() { app.mayHaveChanged.Store(true) },
 	}, nil
 }
 

@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -43,5 +41,5 @@ func TestLiveUndoWhoseLaterPageFindsNoRepositoryHasAnUnknownOutcome(t *testing.T
 	require.NoError(t, os.Mkdir(setup.directory, 0o700))
 	result := <-results
 	require.Less(t, len(setup.readRows("scan", "--prefix", "a/")), shardCount)
-	assert.Equal(knownbug.ExpectFailure(t, "live-undo-exits-invalid"), exitOutcomeUnknown, result.exitCode, result.stderr)
+	require.Equal(t, exitOutcomeUnknown, result.exitCode, result.stderr)
 }

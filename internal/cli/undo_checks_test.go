@@ -187,7 +187,7 @@ func TestLiveUndoOutlastsTheHistory(t *testing.T) {
 	lastFile := listFilesWith(t, directory, secret)[0]
 	data := readTestFile(t, lastFile)
 	require.NoError(t, os.WriteFile(lastFile, []byte(data[:len(data)-1]), 0o600))
-	runner.requireExit(exitInvalidInput, arguments...)
+	runner.requireExit(exitOutcomeUnknown, arguments...)
 	runner.requireRows("acme/", "acme/a=value")
 
 	restartWithShortHistory(t, cluster)

@@ -118,8 +118,8 @@ func (undo *fileUndo) listAllIDs() []string {
 	return slices.Compact(purgeIDs)
 }
 
-// holdHistory keeps the point deletes that the targets hide, which a job does not. The caller must call release.
-func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) (release func(isInterrupted bool), _ error) {
+// holdHistory keeps the point deletes that the targets hide, which a job does not. UndoChanges.Finish ends that.
+func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
 	var spans []keyspan.Span
 	var oldest *fileLoad
 	for _, load := range undo.loads {
@@ -136,15 +136,16 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) (release fun
 		}
 	}
 	if oldest == nil {
-		return func(bool) {}, nil
+		return nil
 	}
 	_, release, err := undo.HoldHistory(ctx, GetHull(spans), oldest.options.AsOf)
 	if errors.Is(err, client.ErrBelowGCThreshold) && hasJob { // The job suffices for a purge whose cutoff precedes it.
-		return func(bool) {}, nil
+		return nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
+		return fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
 	}
-	return release, nil
+	undo.Changes.AddHold(release)
+	return nil
 }
 
 // loadRows is a loadFunc.
@@ -176,10 +177,7 @@ func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row
 	for index := findCoveringTarget(); index >= 0; index = findCoveringTarget() {
 		target := undo.pending[index].UndoTarget
 		err := undo.repeatLastCheck(ctx, target)
-		if errors.Is(err, client.ErrPreconditionFailed) && len(undo.markedIDs) > 0 { // That code would say that nothing was changed.
-			return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error())
-		} else if err == nil {
-			undo.OnUndoChange()
+		if err == nil {
 			err = undo.stopTarget(ctx, target, undo.isRelevant)
 		}
 		if err == nil {
@@ -209,20 +207,14 @@ func listUnsealedRows(rows []client.Row, results []pb.LoadResult) []client.Row {
 	return slices.DeleteFunc(slices.Clone(rows), func(row client.Row) bool { return isSealed[string(row.Key)] })
 }
 
-// reportResult runs after the last load, and adds the marks to its error.
-func (undo *fileUndo) reportResult(ctx context.Context, progress Progress, err error) error {
-	if err != nil && len(undo.markedIDs) > 0 {
-		return fmt.Errorf("%w; these purges are marked undone: %s", err, FormatIDs(undo.markedIDs))
-	} else if err != nil {
-		return err
-	}
+// printNotices runs after the last load of a successful import.
+func (undo *fileUndo) printNotices(ctx context.Context, progress Progress) {
 	for _, target := range undo.pending {
 		undo.PrintNotice("%s covers no unsealed row of the files, so it is not marked undone.", target.describe())
 	}
 	if progress.Purged > 0 {
 		undo.printUnnamedPurges(ctx)
 	}
-	return nil
 }
 
 // printUnnamedPurges names the recent purges that may have left rows out, although their state suggests that they no longer apply.

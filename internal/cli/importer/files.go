@@ -37,8 +37,8 @@ type Importer struct {
 	BytesPerSecond int64
 	// OnProgress is called after each batch, by one goroutine at a time.
 	OnProgress func(Progress)
-	// OnUndoChange is called before an undo stops a policy or marks a purge.
-	OnUndoChange func()
+	// Changes has the holds, stopped policies and marks of the command's undo.
+	Changes UndoChanges
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
 	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.
@@ -96,16 +96,17 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 	if err != nil {
 		return Progress{}, err
 	}
-	releaseHold, err := undo.holdHistory(ctx, timeline.job != nil)
-	if err != nil {
+	if err := undo.holdHistory(ctx, timeline.job != nil); err != nil {
 		return Progress{}, err
 	}
 	if timeline.job == nil {
 		defer importer.StartTemporaryJobs(ctx, spans, asOf)()
 	}
 	progress, err := importer.loadFiles(ctx, undo.loadRows, loads, timeline.job, options.SkipCount)
-	releaseHold(err != nil && len(undo.markedIDs) > 0)
-	return progress, undo.reportResult(ctx, progress, err)
+	if err == nil {
+		undo.printNotices(ctx, progress)
+	}
+	return progress, importer.Changes.Finish(err)
 }
 
 func (timeline *timeline) openFiles(ctx context.Context, files []File, options Options) (loads []*fileLoad, _ error) {

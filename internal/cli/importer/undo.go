@@ -27,8 +27,6 @@ type Undo struct {
 	RowCount, SealedCount uint64
 	// LostPurges have left the history, and are no longer in Target.
 	LostPurges []*pb.Purge
-	// holdReleases has the release function of each hold.
-	holdReleases []func(isInterrupted bool)
 }
 
 // undoStep reads the rows of one purge.
@@ -120,36 +118,32 @@ func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarge
 }
 
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
-// is already undone. If the loads fail, the holds stay, so that a rerun still finds the rows.
-func (undo *Undo) Run(ctx context.Context) (Progress, error) {
+// is already undone.
+func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
 	importer, target := undo.importer, undo.Target
+	defer func() { err = importer.Changes.Finish(err) }()
 	if err := importer.repeatLastCheck(ctx, target); err != nil {
 		return Progress{}, err
 	}
 	if err := undo.holdPurges(ctx, slices.Clone(target.Purges)); err != nil {
-		undo.releaseHolds(false)
 		return Progress{}, err
 	}
-	importer.OnUndoChange()
 	isPlanned := map[string]bool{}
 	for _, purge := range target.Purges {
 		isPlanned[purge.Id] = true
 	}
-	err := importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
+	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
 	if err == nil { // The policy may have purged since the plan, outside the holds.
 		err = undo.holdPurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
 	}
 	if err != nil {
-		undo.releaseHolds(!errors.Is(err, client.ErrPermissionDenied))
 		return Progress{}, err
 	}
-	var progress Progress
 	undoneIDs, err := importer.markTarget(ctx, target, false)
-	if err == nil {
-		progress, err = undo.loadRows(ctx, undoneIDs)
+	if err != nil {
+		return Progress{}, err
 	}
-	undo.releaseHolds(err != nil) // After a denial too: the marks are final, and another user can load the rows.
-	return progress, err
+	return undo.loadRows(ctx, undoneIDs)
 }
 
 // loadRows takes the result of markTarget.
@@ -164,7 +158,7 @@ func (undo *Undo) loadRows(ctx context.Context, undoneIDs map[string][]string) (
 			return shared.loadStream(ctx, rows, options, false)
 		})
 		if err != nil {
-			return shared.progress, fmt.Errorf("the receipt is marked undone, but not all rows are loaded; repeat the command: %w", err)
+			return shared.progress, fmt.Errorf("load the rows of purge %s: %w", purge.Id, err)
 		}
 	}
 	return shared.progress, nil

@@ -21,7 +21,7 @@ type purgedSpan struct {
 }
 
 // holdPurges holds each of purges, which are oldest first, or drops it from the target. One hold of their hull suffices
-// unless a shard of it has passed the oldest purge. The caller must call releaseHolds, even after an error.
+// unless a shard of it has passed the oldest purge.
 func (undo *Undo) holdPurges(ctx context.Context, purges []*pb.Purge) error {
 	if len(purges) == 0 {
 		return nil
@@ -90,19 +90,11 @@ func (undo *Undo) holdSpans(ctx context.Context, groups []purgedSpan) error {
 	return fmt.Errorf("hold the rows of purge %s: %w", oldest.Id, err)
 }
 
-// addHold is HoldHistory until releaseHolds.
+// addHold is HoldHistory until UndoChanges.Finish.
 func (undo *Undo) addHold(ctx context.Context, span keyspan.Span, timestamp client.Timestamp) (held client.Timestamp, _ error) {
 	held, release, err := undo.importer.HoldHistory(ctx, span, timestamp)
 	if err == nil {
-		undo.holdReleases = append(undo.holdReleases, release)
+		undo.importer.Changes.AddHold(release)
 	}
 	return held, err
-}
-
-// releaseHolds ends the renewals. If isInterrupted is set, the holds stay until they expire.
-func (undo *Undo) releaseHolds(isInterrupted bool) {
-	for _, release := range undo.holdReleases {
-		release(isInterrupted)
-	}
-	undo.holdReleases = nil
 }

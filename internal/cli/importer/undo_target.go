@@ -105,9 +105,14 @@ func (importer *Importer) CheckTarget(ctx context.Context, target *UndoTarget) (
 func (importer *Importer) markTarget(ctx context.Context, target *UndoTarget, isDryRun bool) (undoneIDs map[string][]string, err error) {
 	undoneIDs, options := map[string][]string{}, client.UndoOptions{PolicyID: target.PolicyID, IsDryRun: isDryRun}
 	for _, purge := range slices.Backward(target.Purges) { // A later purge also covers the rows of the earlier ones.
+		if !isDryRun {
+			importer.Changes.BeginMarks(purge.Id)
+		}
 		undoneIDs[purge.Id], err = importer.Cluster.MarkPurgeUndoneWithOptions(ctx, purge.Id, options)
 		if err != nil {
 			return nil, fmt.Errorf("mark purge %s undone: %w", purge.Id, err)
+		} else if !isDryRun {
+			importer.Changes.ConfirmMarks(purge.Id)
 		}
 	}
 	return undoneIDs, nil
@@ -132,6 +137,7 @@ func (importer *Importer) StopPolicy(ctx context.Context, policyID string, span 
 		return err
 	}
 	_, err = importer.Cluster.SetRetention(ctx, policy.Span, client.KeepForever, client.RetentionOptions{IfPolicyID: policyID})
+	importer.Changes.recordPolicyStop(policyID, err)
 	if err != nil {
 		return fmt.Errorf("make %s keep its rows forever, instead of for %s: %w", policyID, policy.Keep, err)
 	}

@@ -1,0 +1,92 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/wilvane/tidemark/client"
+)
+
+// UndoChanges records what the undo of one command may have changed, and so decides about its holds and its error.
+// The zero value has no change. It is not safe for concurrent use.
+type UndoChanges struct {
+	holdReleases []func(isInterrupted bool)
+	// policyIDs are the policies that may be stopped.
+	policyIDs []string
+	// isConfirmed has the purges whose marks were requested, by ID. A request that has failed may have stored its mark in an earlier attempt.
+	isConfirmed map[string]bool
+}
+
+// AddHold makes Finish call release.
+func (changes *UndoChanges) AddHold(release func(isInterrupted bool)) {
+	changes.holdReleases = append(changes.holdReleases, release)
+}
+
+// BeginMarks must precede each request that can mark purgeIDs.
+func (changes *UndoChanges) BeginMarks(purgeIDs ...string) { changes.recordMarks(purgeIDs, false) }
+
+// ConfirmMarks records that purgeIDs are marked.
+func (changes *UndoChanges) ConfirmMarks(purgeIDs ...string) { changes.recordMarks(purgeIDs, true) }
+
+func (changes *UndoChanges) recordMarks(purgeIDs []string, isConfirmed bool) {
+	if changes.isConfirmed == nil {
+		changes.isConfirmed = map[string]bool{}
+	}
+	for _, purgeID := range purgeIDs {
+		changes.isConfirmed[purgeID] = changes.isConfirmed[purgeID] || isConfirmed
+	}
+}
+
+// recordPolicyStop takes the result of the request that stops policyID.
+func (changes *UndoChanges) recordPolicyStop(policyID string, err error) {
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		changes.policyIDs = append(changes.policyIDs, policyID)
+	}
+}
+
+// Finish takes the result of the undo, and ends the renewals of its holds. If err may follow a change, it leaves
+// the holds for a rerun, by any user, and returns an IncompleteUndoError. Otherwise it releases them, and returns err.
+func (changes *UndoChanges) Finish(err error) error {
+	isIncomplete := err != nil && len(changes.isConfirmed)+len(changes.policyIDs) > 0
+	for _, release := range changes.holdReleases {
+		release(isIncomplete)
+	}
+	changes.holdReleases = nil
+	if !isIncomplete {
+		return err
+	}
+	var confirmedIDs, unconfirmedIDs, parts []string
+	for _, purgeID := range slices.Sorted(maps.Keys(changes.isConfirmed)) {
+		if changes.isConfirmed[purgeID] {
+			confirmedIDs = append(confirmedIDs, purgeID)
+		} else {
+			unconfirmedIDs = append(unconfirmedIDs, purgeID)
+		}
+	}
+	addPart := func(label string, ids []string) {
+		if len(ids) > 0 {
+			parts = append(parts, label+": "+FormatIDs(ids))
+		}
+	}
+	addPart("these policies may be stopped", changes.policyIDs)
+	addPart("these purges are marked undone", confirmedIDs)
+	addPart("these purges may be marked undone", unconfirmedIDs)
+	return &IncompleteUndoError{cause: err, changes: strings.Join(parts, "; ")}
+}
+
+// IncompleteUndoError is the failure of an undo that may have stopped a policy or marked a purge.
+type IncompleteUndoError struct {
+	cause   error
+	changes string
+}
+
+// Error returns the cause, followed by the changes.
+func (err *IncompleteUndoError) Error() string {
+	return fmt.Sprintf("%v; %s; repeat the command to finish the undo", err.cause, err.changes)
+}
+
+// Unwrap returns the cause.
+func (err *IncompleteUndoError) Unwrap() error { return err.cause }
