@@ -134,7 +134,7 @@ func (step *restoreStep) copyReceipts() error {
 		return err
 	}
 	record := step.newWorkRequest().Record
-	record.Restore.StaleSpans = limitStaleSpans(omitMissingSpans(staleSpans))
+	record.Restore = omitMissingSpans(record.Restore.Source, staleSpans, limitStaleSpans)
 	var requests []*backuppb.WorkRequest
 	for _, file := range step.source.State.ReceiptFiles {
 		request := step.newWorkRequest()

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -34,10 +37,28 @@ func isLaterPurge(restore *pb.Restore, purge *pb.Purge) bool {
 		})
 }
 
-// omitMissingSpans returns those of staleSpans that have a base. The others get no rows, so no earlier purge can be undone in them.
-// staleSpans must be exact: the last result of limitStaleSpans may stand for both kinds.
-func omitMissingSpans(staleSpans []*pb.StaleSpan) []*pb.StaleSpan {
-	return slices.DeleteFunc(slices.Clone(staleSpans), func(stale *pb.StaleSpan) bool { return stale.Timestamp == 0 })
+// omitMissingSpans describes a restore for isLaterPurge, without the spans that have no base: they get no rows, so no purge can be undone in them.
+// If there is one, the result lists all other keys as stale spans, which may overlap, and no purge is later than its source.
+// staleSpans must be exact: the last result of limitStaleSpans may stand for both kinds. limitSpans is applied to each list of spans.
+func omitMissingSpans(selected *pb.RestoreSource, staleSpans []*pb.StaleSpan, limitSpans func([]*pb.StaleSpan) []*pb.StaleSpan) *pb.Restore {
+	var missing []keyspan.Span
+	var earlier, present []*pb.StaleSpan
+	for _, stale := range staleSpans {
+		if stale.Timestamp == 0 {
+			missing = append(missing, stale.Span.GetKeySpan())
+		} else {
+			earlier = append(earlier, stale)
+		}
+	}
+	restore := &pb.Restore{Source: proto.CloneOf(selected)}
+	if len(missing) > 0 {
+		for _, span := range subtractSpans([]keyspan.Span{selected.Span.GetKeySpan()}, missing) {
+			present = append(present, &pb.StaleSpan{Span: pb.NewSpan(span), Timestamp: selected.Timestamp})
+		}
+		restore.Source.Timestamp = uint64(hlc.MaxTimestamp)
+	}
+	restore.StaleSpans = slices.Concat(limitSpans(earlier), limitSpans(present))
+	return restore
 }
 
 // isPurgeNamed reports whether selected, whose names are resolved, has the purge of receipt or its policy.
@@ -125,7 +146,9 @@ func (later laterPurges) listFirstUnnamedIDs() []string {
 
 // resolveClusterUndo is resolvePurges for a cluster. That is restored only once, so the operator decides about each undone purge.
 func (source *source) resolveClusterUndo(selected *pb.RestoreSource, staleSpans []*pb.StaleSpan) error {
-	later, err := source.resolvePurges(&pb.Restore{Source: selected, StaleSpans: omitMissingSpans(staleSpans)})
+	restore := omitMissingSpans(selected, staleSpans, slices.Clip)
+	later, err := source.resolvePurges(restore)
+	selected.UndonePurges = restore.Source.UndonePurges
 	if err != nil {
 		return err
 	} else if len(later.unnamedIDs) > 0 && !selected.ApplyUndone {
