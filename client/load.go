@@ -28,7 +28,7 @@ type LoadOptions struct {
 	// DefaultOrigin is the origin of the rows without a Timestamp. Zero means AsOf.
 	DefaultOrigin Timestamp
 	// FillsAbsentKeys is for rows of unknown age, with the start of the load as AsOf. No present key is replaced,
-	// so the first row of a key wins. The load fails if an earlier deletion may cover the row of an absent key.
+	// so a key's first row that no deletion covers wins. The load fails if an earlier deletion may cover the row of an absent key.
 	FillsAbsentKeys bool
 	// OmitsCoveredRows makes FillsAbsentKeys leave out a row that a known deletion covers, instead of failing.
 	OmitsCoveredRows bool
@@ -86,10 +86,24 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 	if len(rows) > chunksPerNode*maxChunkRowCount {
 		client.fetchRouteChanges(ctx) // No chunk reports an old route, which only makes a node forward it.
 	}
-	chunksByLeader := client.divideRows(messages, sortDistinctRows(messages, template))
-	err := client.sendChunks(ctx, chunksByLeader, template)
-	if err != nil {
-		return LoadResult{}, err
+	for candidates := groupRowsByKey(messages, template); len(candidates) > 0; {
+		firstIndexes := make([]int, len(candidates))
+		for position, indexes := range candidates {
+			firstIndexes[position] = indexes[0]
+		}
+		if err := client.loadDistinctRows(ctx, messages, firstIndexes, template, &result); err != nil {
+			return LoadResult{}, err
+		}
+		candidates = listRemainingCandidates(candidates, result.Results, options.FillsAbsentKeys)
+	}
+	return result, nil
+}
+
+// loadDistinctRows loads the rows at sortedIndexes, and records their outcomes in result.
+func (client *Client) loadDistinctRows(ctx context.Context, rows []pb.Row, sortedIndexes []int, template *pb.LoadRequest, result *LoadResult) error {
+	chunksByLeader := client.divideRows(rows, sortedIndexes)
+	if err := client.sendChunks(ctx, chunksByLeader, template); err != nil {
+		return err
 	}
 	for _, chunks := range chunksByLeader {
 		for _, chunk := range chunks {
@@ -99,11 +113,28 @@ func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions)
 			}
 		}
 	}
-	return result, nil
+	return nil
 }
 
-// sortDistinctRows returns the index of each key's winning row, in key order.
-func sortDistinctRows(rows []pb.Row, template *pb.LoadRequest) []int {
+// listRemainingCandidates takes the rows of each key, of which the first has its result. It sets the results that follow
+// from that one, and returns the other rows.
+func listRemainingCandidates(candidates [][]int, results []pb.LoadResult, fillsAbsentKeys bool) (remaining [][]int) {
+	for _, indexes := range candidates {
+		switch first := results[indexes[0]]; {
+		case len(indexes) == 1, first == pb.LoadResult_LOAD_RESULT_LOADED: // The others are superseded.
+		case fillsAbsentKeys && (first == pb.LoadResult_LOAD_RESULT_PURGED || first == pb.LoadResult_LOAD_RESULT_DELETED):
+			remaining = append(remaining, indexes[1:]) // A later row may be newer than the deletion.
+		default:
+			for _, index := range indexes[1:] {
+				results[index] = first
+			}
+		}
+	}
+	return remaining
+}
+
+// groupRowsByKey returns the indexes of each key's rows, the preferred one first. The keys are in order.
+func groupRowsByKey(rows []pb.Row, template *pb.LoadRequest) (groups [][]int) {
 	indexes := make([]int, len(rows))
 	for index := range indexes {
 		indexes[index] = index
@@ -112,14 +143,20 @@ func sortDistinctRows(rows []pb.Row, template *pb.LoadRequest) []int {
 		if order := bytes.Compare(rows[left].Key, rows[right].Key); order != 0 {
 			return order
 		}
-		if template.FillsAbsentKeys { // A later row finds the key present, as it would in a later call.
+		if template.FillsAbsentKeys { // A later row has the outcome that it would have in a later call.
 			return cmp.Compare(left, right)
 		}
 		leftOrigin, _ := template.GetOrigin(&rows[left])
 		rightOrigin, _ := template.GetOrigin(&rows[right])
 		return cmp.Or(cmp.Compare(rightOrigin, leftOrigin), cmp.Compare(left, right))
 	})
-	return slices.CompactFunc(indexes, func(left, right int) bool { return bytes.Equal(rows[left].Key, rows[right].Key) })
+	start := 0
+	for end := 1; end <= len(indexes); end++ {
+		if end == len(indexes) || !bytes.Equal(rows[indexes[start]].Key, rows[indexes[end]].Key) {
+			groups, start = append(groups, indexes[start:end]), end
+		}
+	}
+	return groups
 }
 
 // divideRows groups the rows at sortedIndexes by the leader of their shard, which is zero if it is unknown.

@@ -17,7 +17,7 @@ The servers now decide every row, and the command only reads, sorts and sends.
 | What is a chunk? | Up to 2,048 rows or 512 KiB for one leader node, of any of its shards. | One request per shard: a batch of an unsorted file has about four rows for each of 9,000 shards. |
 | When does the temporary job begin? | After 500 ms, in the background. No outcome depends on it. | Before the first row: a two-row import would then change the policy of every shard twice. |
 | What is `now`? | A default cutoff, so it is ordered against writes without a clock. A user who may not fix one for all of its routes gets the cluster's time. | This machine's clock |
-| What is the as-of time of a predecessor's export? | Its read timestamp, but at most the end of that cluster | The read timestamp alone: a remainder that ran on can export after a purge in the successor. |
+| What is the as-of time of a predecessor's export? | Its read timestamp. One after the end of that cluster [needs `--exported-at`](bugs/predecessor-export-loses-rows.md). | The read timestamp alone: a remainder that ran on can export after a purge in the successor. |
 | Does `purge undo` read its rows twice? | Yes. The count proves that they are readable before the receipt changes for good. | Marking first leaves an `undone` receipt without rows. |
 | How does one sorted file reach many shards? | A parallel first pass proves that it is valid and strictly ascending, and eight parts are then loaded at once. Alone, that raised 230,000 rows/s (one run) to 390,000. | Sampling a few keys: a correction that is appended to a sorted file would race with its first row. |
 

@@ -171,16 +171,20 @@ func (app *app) importFiles(ctx context.Context, paths []string, flags *importFl
 		options.UndoTargets = append(options.UndoTargets, target)
 	}
 	progress, err := runner.ImportFiles(ctx, files, options)
+	rerun := "a rerun"
+	if runner.ResolvedExportedAt != 0 {
+		rerun = fmt.Sprintf("a rerun with --exported-at %d", runner.ResolvedExportedAt)
+	}
 	switch {
 	case err == nil:
 		return app.printLoadResult(progress, options.SkipCount)
 	case progress.GetTotal() == 0:
 		return err
 	case len(files) == 1 && progress.Sealed == 0:
-		return fmt.Errorf("%w (%s before that are done, %d of them loaded; a rerun may pass --skip-rows %d)",
-			err, formatCount(progress.DoneCount, "row"), progress.Loaded, progress.DoneCount)
+		return fmt.Errorf("%w (%s before that are done, %d of them loaded; %s may pass --skip-rows %d)",
+			err, formatCount(progress.DoneCount, "row"), progress.Loaded, rerun, progress.DoneCount)
 	}
-	return fmt.Errorf("%w (at least %d rows are loaded, and seals have refused %d; a rerun is safe)", err, progress.Loaded, progress.Sealed)
+	return fmt.Errorf("%w (at least %d rows are loaded, and seals have refused %d; %s is safe)", err, progress.Loaded, progress.Sealed, rerun)
 }
 
 // loadRecord is the JSON form of a load's result. The fields beside Counts keep the names of earlier releases.

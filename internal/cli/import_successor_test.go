@@ -3,6 +3,7 @@ package cli
 import (
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,7 @@ func TestImportOfAPredecessorsExportAppliesTheDeletionsOfBothClusters(t *testing
 		require.NoError(t, cluster.StartProcess(node))
 	}
 	runner.waitForOutput("status", "UNAVAILABLE", "4 of 5 answer", "'tidemark recover'; missing on node 5;")
+	recoveryTime := time.Now().Format(time.RFC3339Nano)
 	runner.requireExit(exitSuccess, "recover", "--yes")
 
 	runner.runPurgeAndWait("--start", "a/00002", "--end", "a/00003")
@@ -32,5 +34,6 @@ func TestImportOfAPredecessorsExportAppliesTheDeletionsOfBothClusters(t *testing
 	// A remainder of the predecessor has run on, and exports the row that only the successor has purged.
 	header := regexp.MustCompile(`.*"read_timestamp":"`).FindString(readTestFile(t, path)) + runner.fixCutoff("a/") + `"}}`
 	late := writeTestFile(t, header+"\n"+`{"key": "a/00002", "value": ""}`+"\n"+`{"tidemark_export_end": {"row_count": 1}}`)
-	runner.requireImport(importCounts{Purged: 1}, late)
+	runner.requireExit(exitInvalidInput, "import", late)
+	runner.requireImport(importCounts{Purged: 1}, late, "--exported-at", recoveryTime)
 }

@@ -683,7 +683,7 @@
 | [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
 | [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | partly fixed |
 | [The erasure of a person missed the versions of a shard with older history](erasure-misses-rows-of-lagging-shard.md) | fixed |
-| [The erasure of a person misses versions if a node that is cut off lists the shards](erasure-uses-stale-shards.md) | fixed |
+| [The erasure of a person missed versions if a node that is cut off listed the shards](erasure-uses-stale-shards.md) | fixed |
 | [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
 | [A recovery gave up the purges between old power losses](joined-gaps-give-up-purges.md) | fixed |
 | [A live undo exited with 5, "not applied", after it had marked its purge](live-undo-exits-unchanged.md) | fixed |
@@ -715,3 +715,7 @@
 | [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
 | [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |
 | [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |
+| [The console kept listing an undone purge as overdue](console-lists-undone-purge-overdue.md) | fixed |
+| [After a lossy recovery, the import of a predecessor's export dropped rows that no deletion covered](predecessor-export-loses-rows.md) | fixed |
+| [A failed `import --exported-at now` advised a rerun that returned purged rows](rerun-of-now-undoes-deletions.md) | fixed |
+| [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |

@@ -39,6 +39,8 @@ type Importer struct {
 	OnProgress func(Progress)
 	// Changes has the holds, stopped policies and marks of the command's undo.
 	Changes UndoChanges
+	// ResolvedExportedAt is set once Options.ExportedAt has been replaced by the start of the import. A rerun needs it.
+	ResolvedExportedAt client.Timestamp
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
 	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.

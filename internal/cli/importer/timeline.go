@@ -41,6 +41,10 @@ func (importer *Importer) resolveTimes(ctx context.Context, options Options) (_ 
 		}
 		if options.ExportedAt > clockTimestamp {
 			resolved.exportedAt = min(options.ExportedAt, startTimestamp)
+			// A rerun would resolve the flag to a later time, and so revert the deletions and writes in between.
+			importer.PrintNotice("To repeat or resume this import, pass --exported-at %d instead, so that later deletions and writes still apply.",
+				resolved.exportedAt)
+			importer.ResolvedExportedAt = resolved.exportedAt
 		}
 		if options.DefaultOrigin == Now {
 			resolved.defaultOrigin = startTimestamp
@@ -109,13 +113,17 @@ func (timeline *timeline) openFile(ctx context.Context, file File, options Optio
 	if err != nil {
 		return nil, convertReadError(err)
 	}
+	exportTimestamp, err := timeline.getExportTimestamp(reader.Header)
+	if err != nil {
+		return nil, err
+	}
 	load := &fileLoad{name: file.Name, source: file.Source, reader: reader, header: reader.Header, isHex: options.IsHex, options: client.LoadOptions{
-		AsOf:          cmp.Or(timeline.exportedAt, timeline.getExportTimestamp(reader.Header), client.Timestamp(timeline.job.GetAsOf())),
+		AsOf:          cmp.Or(timeline.exportedAt, exportTimestamp, client.Timestamp(timeline.job.GetAsOf())),
 		DefaultOrigin: timeline.defaultOrigin, AllowsLostDeletes: options.AllowsLostDeletes,
 	}}
 	if reader.Header != nil {
 		load.span, _ = reader.Header.GetSpan() // NewReader has checked it.
-		if timeline.getExportTimestamp(reader.Header) == 0 {
+		if exportTimestamp == 0 {
 			timeline.PrintNotice("%s does not name this cluster. Rows that another cluster removed after the export are not recognized.", file.Name)
 		}
 	}
@@ -127,18 +135,26 @@ func (timeline *timeline) openFile(ctx context.Context, file File, options Optio
 }
 
 // getExportTimestamp returns the as-of time of an export of this cluster or a predecessor, and zero for any other file.
-func (timeline *timeline) getExportTimestamp(header *rowfile.Header) client.Timestamp {
+// It fails if the export is newer than all that the recovery has kept, because nothing then orders it against the successor's writes:
+// the predecessor may have run on. A lower as-of time would lower the origins, and so lose rows.
+func (timeline *timeline) getExportTimestamp(header *rowfile.Header) (client.Timestamp, error) {
 	routes := timeline.Routes
 	if header == nil {
-		return 0
+		return 0, nil
 	} else if header.ClusterID == routes.ClusterId {
-		return client.Timestamp(header.ReadTimestamp)
+		return client.Timestamp(header.ReadTimestamp), nil
 	}
-	// The remainder of a predecessor may have run on, but its exports reflect no deletion of its successor.
 	for index, endTimestamp := range routes.PredecessorEndTimestamps {
-		if routes.PredecessorClusterIds[index] == header.ClusterID {
-			return client.Timestamp(min(header.ReadTimestamp, endTimestamp))
+		if routes.PredecessorClusterIds[index] != header.ClusterID {
+			continue
 		}
+		if header.ReadTimestamp > endTimestamp && timeline.exportedAt == 0 {
+			return 0, newInputError("the export, of %s, is newer than the writes that 'tidemark recover' has kept, so its order against "+
+				"this cluster's deletions is unknown; import it alone with --exported-at %d if that time precedes the recovery, "+
+				"and otherwise with the time at which 'tidemark recover' began",
+				client.Timestamp(header.ReadTimestamp).ToTime().UTC().Format(time.RFC3339), header.ReadTimestamp)
+		}
+		return client.Timestamp(header.ReadTimestamp), nil
 	}
-	return 0
+	return 0, nil
 }

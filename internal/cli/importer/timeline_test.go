@@ -12,7 +12,9 @@ import (
 func TestExportOfAPredecessorPrecedesItsSuccessor(t *testing.T) {
 	routes := &pb.GetRoutesResponse{ClusterId: 3, PredecessorClusterIds: []uint64{1, 2}, PredecessorEndTimestamps: []uint64{100, 200}}
 	times := timeline{Importer: &Importer{Routes: routes}}
-	for clusterID, expected := range []uint64{0, 100, 150, 150, 0} {
-		require.EqualValues(t, expected, times.getExportTimestamp(&rowfile.Header{ClusterID: uint64(clusterID), ReadTimestamp: 150}))
+	for clusterID, expected := range []uint64{0, 0, 150, 150, 0} {
+		actual, err := times.getExportTimestamp(&rowfile.Header{ClusterID: uint64(clusterID), ReadTimestamp: 150})
+		require.Equal(t, clusterID == 1, err != nil, "cluster %d: %v", clusterID, err)
+		require.EqualValues(t, expected, actual)
 	}
 }

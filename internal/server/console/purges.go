@@ -144,7 +144,10 @@ func (scan *overdueScan) readPage(ctx context.Context, server *admin.Server, era
 	if err != nil {
 		return err
 	}
-	purges := slices.DeleteFunc(slices.Concat(scan.purges, page.Purges), func(purge *pb.Purge) bool {
+	earlier := slices.DeleteFunc(slices.Clone(scan.purges), func(purge *pb.Purge) bool { // The page has the current state of its receipts.
+		return slices.ContainsFunc(page.Purges, func(current *pb.Purge) bool { return current.Id == purge.Id })
+	})
+	purges := slices.DeleteFunc(slices.Concat(earlier, page.Purges), func(purge *pb.Purge) bool {
 		purge.Delays = nil
 		progress.DescribeErasure(purge)
 		return purge.State != pb.PurgeState_PURGE_STATE_COMMITTED || purge.ErasureDeadline > uint64(progress.Now)
@@ -155,7 +158,6 @@ func (scan *overdueScan) readPage(ctx context.Context, server *admin.Server, era
 	slices.SortFunc(purges, func(left, right *pb.Purge) int {
 		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.Id, right.Id))
 	})
-	purges = slices.CompactFunc(purges, func(left, right *pb.Purge) bool { return left.Id == right.Id })
 	scan.pageToken, scan.purges = page.NextPageToken, slices.Clone(purges[:min(len(purges), consoleRowCount+1)])
 	return nil
 }
