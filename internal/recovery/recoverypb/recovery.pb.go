@@ -32,6 +32,8 @@ type Request struct {
 	Plan      *Plan                  `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	// With freeze: the sender. With unfreeze: the last of the node's runs, without which it stays frozen.
 	Run *Run `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
+	// The highest cluster version that the sender knows. Zero from a release before 0.13.0.
+	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Only read the highest timestamp in this repository.
 	BackupAttachment []byte `protobuf:"bytes,30,opt,name=backup_attachment,json=backupAttachment,proto3" json:"backup_attachment,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -101,6 +103,13 @@ func (x *Request) GetRun() *Run {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *Request) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 func (x *Request) GetBackupAttachment() []byte {
@@ -1221,14 +1230,15 @@ var File_internal_recovery_recoverypb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xe6\x01\n" +
+	"+internal/recovery/recoverypb/recovery.proto\x12\x14tidemark.recovery.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x96\x02\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06freeze\x18\x02 \x01(\bR\x06freeze\x12\x1a\n" +
 	"\bunfreeze\x18\x03 \x01(\bR\bunfreeze\x12.\n" +
 	"\x04plan\x18\x04 \x01(\v2\x1a.tidemark.recovery.v1.PlanR\x04plan\x12+\n" +
-	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\x12+\n" +
+	"\x03run\x18\x05 \x01(\v2\x19.tidemark.recovery.v1.RunR\x03run\x12.\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12+\n" +
 	"\x11backup_attachment\x18\x1e \x01(\fR\x10backupAttachment\"L\n" +
 	"\x03Run\x12!\n" +
 	"\fsuccessor_id\x18\x01 \x01(\x06R\vsuccessorId\x12\"\n" +
