@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const recoveryRisk = `RISK: recovery can lose acknowledged writes and undo acknowledged purges.
@@ -141,6 +142,7 @@ func (app *app) runOperator(ctx context.Context, use func(*recovery.Operator) er
 	err = use(&recovery.Operator{
 		Endpoints: app.endpoints,
 		SendRequest: func(addresses []string, request *recovery.Request) []*recovery.Report {
+			request.MaxClusterVersion = version.LatestClusterVersion
 			reports := make([]*recovery.Report, len(addresses))
 			var calls sync.WaitGroup
 			for index, address := range addresses {

@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/local/localtest"
 	"github.com/wilvane/tidemark/internal/recovery"
 	"github.com/wilvane/tidemark/internal/recovery/recoverypb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // sendRecoveryRequest returns the report of node once it has read its files.
@@ -23,6 +24,7 @@ func sendRecoveryRequest(t *testing.T, node *local.Node, request *recovery.Reque
 	connection, err := node.Dial()
 	require.NoError(t, err)
 	defer connection.Close()
+	request.MaxClusterVersion = version.LatestClusterVersion
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		report, err = recoverypb.NewRecoveryClient(connection).Step(t.Context(), request)
 		require.NoError(collect, err)

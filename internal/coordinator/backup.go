@@ -4,12 +4,15 @@ import (
 	"time"
 	"weak"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rowblock"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -118,9 +121,31 @@ func (handler *shardHandler) proposeRestore() {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%s", refusal)
 		}
 	}
+	if failure == nil {
+		restore, failure = clipRestore(restore, store.GetRoute(handler.shardID).GetShard().GetKeySpan())
+	}
 	if failure != nil {
 		handler.finish(&coordinatorpb.ShardResponse{Error: failure})
 	} else {
 		handler.proposeCommand(&shardpb.Command{Kind: &shardpb.Command_Restore{Restore: restore}})
 	}
+}
+
+// clipRestore omits the rows outside shardSpan, because their erasure does not wait for this shard's logs.
+// It clips the command's span too, which a shard that has merged before it applies the command would take as complete.
+func clipRestore(restore *shardpb.Restore, shardSpan keyspan.Span) (*shardpb.Restore, *pb.Error) {
+	if len(restore.Records) == 0 || shardSpan.ContainsSpan(restore.Span.GetKeySpan()) {
+		return restore, nil
+	}
+	clipped := proto.CloneOf(restore)
+	clipped.Span, clipped.Records = pb.NewSpan(shardSpan.Intersect(restore.Span.GetKeySpan())), nil
+	err := rowblock.VisitRecords(restore.Records, func(record *rowblock.Record) {
+		if shardSpan.ContainsKey(record.Key) {
+			clipped.Records = rowblock.AppendRecord(clipped.Records, record)
+		}
+	})
+	if err != nil {
+		return nil, pb.NewInvalidError("records: %v", err)
+	}
+	return clipped, nil
 }

@@ -719,3 +719,5 @@
 | [After a lossy recovery, the import of a predecessor's export dropped rows that no deletion covered](predecessor-export-loses-rows.md) | fixed |
 | [A failed `import --exported-at now` advised a rerun that returned purged rows](rerun-of-now-undoes-deletions.md) | fixed |
 | [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |
+| [The `recover` of an earlier release founded a successor that reported a lost purge as `erased`](old-recover-command-reports-lost-purge-erased.md) | fixed |
+| [A restore logged a shard's rows on its neighbor's replicas, where their purge did not wait for them](restore-logs-rows-in-neighbor-shard.md) | fixed |
