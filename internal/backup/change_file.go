@@ -111,14 +111,19 @@ func (writer *changeWriter) writeWindows(task *task, last *repository.FileName, 
 	if err == nil {
 		err = writer.checkNoCopy(task, opened)
 	}
+	namesUnloggedGaps := version.LogGaps.IsEnabled(writer.Directory.GetClusterVersion())
+	var ledgerError error
+	if err == nil && !namesUnloggedGaps && !writer.Directory.IsSynced() {
+		windows, ledgerError = writer.omitWindowsAfterLostRuns(task, windows)
+	}
 	upload := &changeUpload{writer: writer, task: task, unread: windows, file: changeFile{FileBuilder: fileBuilders.Get().(*repository.FileBuilder)}}
-	upload.file.namesUnloggedGaps = version.LogGaps.IsEnabled(writer.Directory.GetClusterVersion())
+	upload.file.namesUnloggedGaps = namesUnloggedGaps
 	for err == nil && len(upload.unread) > 0 {
 		err = upload.writeFile(opened, last, timestamp)
 	}
 	fileBuilders.Put(upload.file.FileBuilder)
 	writer.stats.BackedUpBytes += upload.file.rowBytes
-	return err
+	return cmp.Or(err, ledgerError)
 }
 
 // changeUpload is one call of writeWindows.

@@ -42,6 +42,8 @@ type changeWriter struct {
 	gapScans map[identity.ShardID]*gapScan
 	// uncovered has the led shards with timestamps that are ahead of the clock, and above the coverage of all keys.
 	uncovered map[identity.ShardID]uncoveredTimestamp
+	// hasLostRunByGap has the results of omitWindowsAfterLostRuns.
+	hasLostRunByGap map[unloggedGapKey]bool
 	// Each of these is the end of a stream, or zero if the next file starts one.
 	lastLiveFile, lastCatchUpFile repository.FileName
 	isCatchingUp                  bool
@@ -67,7 +69,7 @@ func (service *Service) updateChangeWriter() {
 		service.changeWriter = nil
 	case previous == nil || previous.target.Id != attachment.Id || previous.target.ChangeStartTimestamp != attachment.ChangeStartTimestamp:
 		progress := changeProgress{{Timestamp: hlc.Timestamp(attachment.ChangeStartTimestamp)}}
-		started := &changeWriter{Service: service, target: attachment, progress: progress}
+		started := &changeWriter{Service: service, target: attachment, progress: progress, hasLostRunByGap: map[unloggedGapKey]bool{}}
 		service.changeWriter = started
 		service.Loop.Post(func() { service.startTask(started.runRounds) })
 	}

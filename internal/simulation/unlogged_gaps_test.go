@@ -8,54 +8,72 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
+// startUnfinalizedSource runs the new release below the gate of log gaps. The data shard is on machines 0 to 2, and the directory on 3 to 5.
+func startUnfinalizedSource(t *testing.T) *backupCluster {
+	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
+	source.assignVoters(identity.DirectoryShardID, 3, 4, 5)
+	source.assignVoters(firstShard, 0, 1, 2)
+	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
+	source.waitForCoverage(source.putKeys(1, 2))
+	for _, upgraded := range source.machines {
+		upgraded.installRelease(newRelease)
+		source.runFor(2 * time.Second)
+	}
+	return source
+}
+
+// returnToUnfinalizedDisks loses a purge and the row 3. If delaysDirectory is set, the directory has no quorum until machine 5 starts.
+func (cluster *backupCluster) returnToUnfinalizedDisks(delaysDirectory bool) (lost *pb.Purge) {
+	oldDisks := copyDisks(cluster.machines[:3])
+	cluster.requireSuccess("the finalization", func(done func(*pb.Error)) {
+		cluster.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
+	})
+	cluster.runFor(5 * time.Second)
+	lost = cluster.commitWrite(cluster.makePurge("lost", 1))
+	cluster.waitForCoverage(cluster.putKeys(3))
+	cluster.restartOnDisks(func() {
+		for index, disk := range oldDisks {
+			cluster.machines[index].disk, cluster.machines[index].isRolledBack = disk, true
+		}
+		clear(cluster.observed.descriptors)
+		cluster.replication = replicationModel{resetCount: cluster.replication.resetCount + 1}
+		if delaysDirectory {
+			cluster.machines[5].powerOff(forever)
+		}
+	})
+	return lost
+}
+
+// isLostRowRestored restores a time after the next write.
+func (cluster *backupCluster) isLostRowRestored() bool {
+	cluster.runFor(20 * time.Second)
+	cluster.putKeys(4)
+	cluster.waitForAllWrites()
+	target := cluster.startNextCluster()
+	target.completeRestore(nil, false)
+	require.True(cluster.t, target.hasRow(target.machines[0], 4))
+	return target.hasRow(target.machines[0], 3)
+}
+
 func TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap(t *testing.T) {
 	for name, directoryDelay := range map[string]time.Duration{"with the directory": 0, "before the directory": 15 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
-			source.assignVoters(identity.DirectoryShardID, 3, 4, 5)
-			source.assignVoters(firstShard, 0, 1, 2)
-			requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
-			source.waitForCoverage(source.putKeys(1, 2))
-			for _, upgraded := range source.machines {
-				upgraded.installRelease(newRelease)
-				source.runFor(2 * time.Second)
-			}
-			oldDisks := copyDisks(source.machines[:3])
-			source.requireSuccess("the finalization", func(done func(*pb.Error)) {
-				source.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
-			})
-			source.runFor(5 * time.Second)
-			lost := source.commitWrite(source.makePurge("lost", 1))
-			source.waitForCoverage(source.putKeys(3))
-			source.restartOnDisks(func() {
-				for index, disk := range oldDisks {
-					source.machines[index].disk, source.machines[index].isRolledBack = disk, true
-				}
-				clear(source.observed.descriptors)
-				source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
-				if directoryDelay > 0 {
-					source.machines[5].powerOff(forever)
-				}
-			})
-			var restoreTest assert.TestingT = t
+			source := startUnfinalizedSource(t)
+			lost := source.returnToUnfinalizedDisks(directoryDelay > 0)
 			if directoryDelay > 0 {
 				source.runFor(directoryDelay)
 				source.machines[5].start()
-				restoreTest = knownbug.ExpectFailure(t, "unfinalized-disks-record-no-gap")
 			}
-			source.runFor(20 * time.Second)
-			source.putKeys(4)
-			source.waitForAllWrites()
-			target := source.startNextCluster()
-			target.completeRestore(nil, false)
-			assert.False(restoreTest, target.hasRow(target.machines[0], 3))
+			assert.False(t, source.isLostRowRestored())
 
 			source.restartOnDisks(func() {})
 			source.recoverAmong(source.listRunning())
@@ -63,4 +81,49 @@ func TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap(t *testing.T) {
 			require.Equal(t, pb.PurgeState_PURGE_STATE_GIVEN_UP, source.getPurgeState(source.machines[0], lost.Id))
 		})
 	}
+}
+
+func TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory(t *testing.T) {
+	for name, failsLedger := range map[string]bool{"with the ledger": false, "with an unreadable ledger": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := startUnfinalizedSource(t)
+			source.returnToUnfinalizedDisks(true)
+			if failsLedger {
+				source.failFiles("checkpoints")
+			}
+			source.putKeys(4)
+			source.runFor(maxBackupLag)
+			source.store.InjectError = nil
+			target := source.startNextCluster()
+			target.completeRestore(nil, false)
+			require.True(t, target.hasRow(target.machines[0], 3))
+			require.False(t, target.hasRow(target.machines[0], 4))
+		})
+	}
+}
+
+func TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory(t *testing.T) {
+	t.Parallel()
+	source := startUnfinalizedSource(t)
+	source.restartOnDisks(func() { source.machines[5].powerOff(forever) })
+	commit := source.putKeys(4)
+	source.runFor(maxBackupLag)
+	require.False(t, source.machines[0].node.Directory.IsSynced())
+	periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
+	require.Len(t, periods, 1)
+	require.Greater(t, periods[0].EndTimestamp, commit)
+}
+
+func TestShardOnUnfinalizedDisksKeepsItsGapThroughARestart(t *testing.T) {
+	t.Parallel()
+	source := startUnfinalizedSource(t)
+	source.returnToUnfinalizedDisks(true)
+	source.putKeys(5)
+	for _, voter := range source.machines[:3] {
+		voter.node.Store.FindReplica(firstShard).RequestCheckpoint()
+	}
+	source.runFor(5 * time.Second)
+	source.restartOnDisks(func() {})
+	assert.False(knownbug.ExpectFailure(t, "unfinalized-disks-record-no-gap"), source.isLostRowRestored())
 }
