@@ -2072,7 +2072,9 @@ type NodeEvidence struct {
 	// As in NodeRecord.
 	Regressed *Watermarks `protobuf:"bytes,3,opt,name=regressed,proto3" json:"regressed,omitempty"`
 	// The node is the last whose restart has voided an epoch, and no later epoch has had a result.
-	HasRestarted  bool `protobuf:"varint,4,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
+	HasRestarted bool `protobuf:"varint,4,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
+	// The node is below its disk reserve. Release 0.12.0 and earlier leave it unset.
+	IsDiskFull    bool `protobuf:"varint,5,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2131,6 +2133,13 @@ func (x *NodeEvidence) GetRegressed() *Watermarks {
 func (x *NodeEvidence) GetHasRestarted() bool {
 	if x != nil {
 		return x.HasRestarted
+	}
+	return false
+}
+
+func (x *NodeEvidence) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
 	}
 	return false
 }
@@ -3459,12 +3468,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
-	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xcc\x01\n" +
+	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xee\x01\n" +
 	"\fNodeEvidence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
 	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
 	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\x12#\n" +
-	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\"\x85\x01\n" +
+	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\x12 \n" +
+	"\fis_disk_full\x18\x05 \x01(\bR\n" +
+	"isDiskFull\"\x85\x01\n" +
 	"\bPeerLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
