@@ -94,6 +94,8 @@ type LeaderRequest struct {
 	RetentionPolicyIds []string `protobuf:"bytes,8,rep,name=retention_policy_ids,json=retentionPolicyIds,proto3" json:"retention_policy_ids,omitempty"`
 	// An operation: mark the start key, which is key, as a follower has. It is the follower's Boundary.purge_timestamp.
 	MarkTimestamp uint64 `protobuf:"fixed64,9,opt,name=mark_timestamp,json=markTimestamp,proto3" json:"mark_timestamp,omitempty"`
+	// With check_source or read. Release 0.12.0 and earlier neither set nor read it.
+	TargetGaps    *GapProgress `protobuf:"bytes,10,opt,name=target_gaps,json=targetGaps,proto3" json:"target_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,76 @@ func (x *LeaderRequest) GetMarkTimestamp() uint64 {
 	return 0
 }
 
+func (x *LeaderRequest) GetTargetGaps() *GapProgress {
+	if x != nil {
+		return x.TargetGaps
+	}
+	return nil
+}
+
+// GapProgress shows whether the change files of a shard have passed its log gaps.
+type GapProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end timestamps of the shard's logged and unlogged gaps.
+	LoggedEnds   []uint64 `protobuf:"fixed64,1,rep,packed,name=logged_ends,json=loggedEnds,proto3" json:"logged_ends,omitempty"`
+	UnloggedEnds []uint64 `protobuf:"fixed64,2,rep,packed,name=unlogged_ends,json=unloggedEnds,proto3" json:"unlogged_ends,omitempty"`
+	// The backups need no further change of the shard at or below it.
+	ChangeProgress uint64 `protobuf:"fixed64,3,opt,name=change_progress,json=changeProgress,proto3" json:"change_progress,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GapProgress) Reset() {
+	*x = GapProgress{}
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapProgress) ProtoMessage() {}
+
+func (x *GapProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapProgress.ProtoReflect.Descriptor instead.
+func (*GapProgress) Descriptor() ([]byte, []int) {
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GapProgress) GetLoggedEnds() []uint64 {
+	if x != nil {
+		return x.LoggedEnds
+	}
+	return nil
+}
+
+func (x *GapProgress) GetUnloggedEnds() []uint64 {
+	if x != nil {
+		return x.UnloggedEnds
+	}
+	return nil
+}
+
+func (x *GapProgress) GetChangeProgress() uint64 {
+	if x != nil {
+		return x.ChangeProgress
+	}
+	return 0
+}
+
 // Offer describes a source.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +277,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[1]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +289,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[1]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +302,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{1}
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Offer) GetReason() Reason {
@@ -280,7 +352,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[2]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +364,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[2]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +377,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{2}
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Read) GetMerge() *shardpb.Merge {
@@ -351,7 +423,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[3]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +435,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[3]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +448,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{3}
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cursor) GetGcThreshold() uint64 {
@@ -459,7 +531,7 @@ type VoterRequest struct {
 
 func (x *VoterRequest) Reset() {
 	*x = VoterRequest{}
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[4]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +543,7 @@ func (x *VoterRequest) String() string {
 func (*VoterRequest) ProtoMessage() {}
 
 func (x *VoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[4]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +556,7 @@ func (x *VoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequest.ProtoReflect.Descriptor instead.
 func (*VoterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{4}
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoterRequest) GetPrepareTargetId() uint64 {
@@ -529,7 +601,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[5]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +613,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[5]
+	mi := &file_internal_merge_mergepb_merge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +626,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{5}
+	return file_internal_merge_mergepb_merge_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetError() *tidemarkpb.Error {
@@ -589,7 +661,7 @@ var File_internal_merge_mergepb_merge_proto protoreflect.FileDescriptor
 
 const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x87\x03\n" +
+	"\"internal/merge/mergepb/merge.proto\x12\x11tidemark.merge.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xc8\x03\n" +
 	"\rLeaderRequest\x12\x1b\n" +
 	"\tis_system\x18\x01 \x01(\bR\bisSystem\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -600,7 +672,15 @@ const file_internal_merge_mergepb_merge_proto_rawDesc = "" +
 	"\x04read\x18\x06 \x01(\v2\x17.tidemark.merge.v1.ReadR\x04read\x122\n" +
 	"\arelease\x18\a \x01(\v2\x18.tidemark.shard.v1.MergeR\arelease\x120\n" +
 	"\x14retention_policy_ids\x18\b \x03(\tR\x12retentionPolicyIds\x12%\n" +
-	"\x0emark_timestamp\x18\t \x01(\x06R\rmarkTimestamp\"\xa4\x01\n" +
+	"\x0emark_timestamp\x18\t \x01(\x06R\rmarkTimestamp\x12?\n" +
+	"\vtarget_gaps\x18\n" +
+	" \x01(\v2\x1e.tidemark.merge.v1.GapProgressR\n" +
+	"targetGaps\"|\n" +
+	"\vGapProgress\x12\x1f\n" +
+	"\vlogged_ends\x18\x01 \x03(\x06R\n" +
+	"loggedEnds\x12#\n" +
+	"\runlogged_ends\x18\x02 \x03(\x06R\funloggedEnds\x12'\n" +
+	"\x0fchange_progress\x18\x03 \x01(\x06R\x0echangeProgress\"\xa4\x01\n" +
 	"\x05Offer\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.tidemark.merge.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x14\n" +
@@ -651,41 +731,43 @@ func file_internal_merge_mergepb_merge_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_merge_mergepb_merge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_merge_mergepb_merge_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_merge_mergepb_merge_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_merge_mergepb_merge_proto_goTypes = []any{
 	(Reason)(0),                        // 0: tidemark.merge.v1.Reason
 	(*LeaderRequest)(nil),              // 1: tidemark.merge.v1.LeaderRequest
-	(*Offer)(nil),                      // 2: tidemark.merge.v1.Offer
-	(*Read)(nil),                       // 3: tidemark.merge.v1.Read
-	(*Cursor)(nil),                     // 4: tidemark.merge.v1.Cursor
-	(*VoterRequest)(nil),               // 5: tidemark.merge.v1.VoterRequest
-	(*Response)(nil),                   // 6: tidemark.merge.v1.Response
-	(*shardpb.GCPolicy)(nil),           // 7: tidemark.shard.v1.GCPolicy
-	(*shardpb.Merge)(nil),              // 8: tidemark.shard.v1.Merge
-	(*tidemarkpb.Route)(nil),           // 9: tidemark.v1.Route
-	(*tidemarkpb.ShardDescriptor)(nil), // 10: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),           // 11: tidemark.v1.Error
-	(*shardpb.MergeStep)(nil),          // 12: tidemark.shard.v1.MergeStep
+	(*GapProgress)(nil),                // 2: tidemark.merge.v1.GapProgress
+	(*Offer)(nil),                      // 3: tidemark.merge.v1.Offer
+	(*Read)(nil),                       // 4: tidemark.merge.v1.Read
+	(*Cursor)(nil),                     // 5: tidemark.merge.v1.Cursor
+	(*VoterRequest)(nil),               // 6: tidemark.merge.v1.VoterRequest
+	(*Response)(nil),                   // 7: tidemark.merge.v1.Response
+	(*shardpb.GCPolicy)(nil),           // 8: tidemark.shard.v1.GCPolicy
+	(*shardpb.Merge)(nil),              // 9: tidemark.shard.v1.Merge
+	(*tidemarkpb.Route)(nil),           // 10: tidemark.v1.Route
+	(*tidemarkpb.ShardDescriptor)(nil), // 11: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),           // 12: tidemark.v1.Error
+	(*shardpb.MergeStep)(nil),          // 13: tidemark.shard.v1.MergeStep
 }
 var file_internal_merge_mergepb_merge_proto_depIdxs = []int32{
-	2,  // 0: tidemark.merge.v1.LeaderRequest.offer:type_name -> tidemark.merge.v1.Offer
-	7,  // 1: tidemark.merge.v1.LeaderRequest.check_source:type_name -> tidemark.shard.v1.GCPolicy
-	3,  // 2: tidemark.merge.v1.LeaderRequest.read:type_name -> tidemark.merge.v1.Read
-	8,  // 3: tidemark.merge.v1.LeaderRequest.release:type_name -> tidemark.shard.v1.Merge
-	0,  // 4: tidemark.merge.v1.Offer.reason:type_name -> tidemark.merge.v1.Reason
-	8,  // 5: tidemark.merge.v1.Read.merge:type_name -> tidemark.shard.v1.Merge
-	4,  // 6: tidemark.merge.v1.Read.cursor:type_name -> tidemark.merge.v1.Cursor
-	9,  // 7: tidemark.merge.v1.VoterRequest.merged:type_name -> tidemark.v1.Route
-	10, // 8: tidemark.merge.v1.VoterRequest.replaced_source:type_name -> tidemark.v1.ShardDescriptor
-	11, // 9: tidemark.merge.v1.Response.error:type_name -> tidemark.v1.Error
-	9,  // 10: tidemark.merge.v1.Response.route:type_name -> tidemark.v1.Route
-	12, // 11: tidemark.merge.v1.Response.step:type_name -> tidemark.shard.v1.MergeStep
-	4,  // 12: tidemark.merge.v1.Response.cursor:type_name -> tidemark.merge.v1.Cursor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: tidemark.merge.v1.LeaderRequest.offer:type_name -> tidemark.merge.v1.Offer
+	8,  // 1: tidemark.merge.v1.LeaderRequest.check_source:type_name -> tidemark.shard.v1.GCPolicy
+	4,  // 2: tidemark.merge.v1.LeaderRequest.read:type_name -> tidemark.merge.v1.Read
+	9,  // 3: tidemark.merge.v1.LeaderRequest.release:type_name -> tidemark.shard.v1.Merge
+	2,  // 4: tidemark.merge.v1.LeaderRequest.target_gaps:type_name -> tidemark.merge.v1.GapProgress
+	0,  // 5: tidemark.merge.v1.Offer.reason:type_name -> tidemark.merge.v1.Reason
+	9,  // 6: tidemark.merge.v1.Read.merge:type_name -> tidemark.shard.v1.Merge
+	5,  // 7: tidemark.merge.v1.Read.cursor:type_name -> tidemark.merge.v1.Cursor
+	10, // 8: tidemark.merge.v1.VoterRequest.merged:type_name -> tidemark.v1.Route
+	11, // 9: tidemark.merge.v1.VoterRequest.replaced_source:type_name -> tidemark.v1.ShardDescriptor
+	12, // 10: tidemark.merge.v1.Response.error:type_name -> tidemark.v1.Error
+	10, // 11: tidemark.merge.v1.Response.route:type_name -> tidemark.v1.Route
+	13, // 12: tidemark.merge.v1.Response.step:type_name -> tidemark.shard.v1.MergeStep
+	5,  // 13: tidemark.merge.v1.Response.cursor:type_name -> tidemark.merge.v1.Cursor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_merge_mergepb_merge_proto_init() }
@@ -699,7 +781,7 @@ func file_internal_merge_mergepb_merge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_merge_mergepb_merge_proto_rawDesc), len(file_internal_merge_mergepb_merge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
