@@ -207,7 +207,7 @@ func (service *Service) handleLeaderRequest(_ identity.NodeID, request *mergepb.
 	case request.CheckSource != nil:
 		finish(service.checkSource(local, request))
 	case request.Read != nil:
-		service.readSource(local, request.Read, finish)
+		service.readSource(local, request, finish)
 	case request.Release != nil:
 		service.releaseSource(local, request.Release, fail)
 	case request.MarkTimestamp != 0:

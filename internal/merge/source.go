@@ -29,7 +29,8 @@ const (
 // checkSource fails unless the shard of leader could merge into the target that request describes.
 func (service *Service) checkSource(leader *replica.Replica, request *mergepb.LeaderRequest) *mergepb.Response {
 	failure := cmp.Or(service.checkShard(leader, leader.GetState().Boundary.GetPurgeTimestamp() != 0), comparePolicies(leader.GetState(), request.CheckSource),
-		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader))
+		compareRetention(leader.GetState(), request.RetentionPolicyIds), service.checkGCSuspension(leader), checkMetadataSize(leader),
+		service.checkGaps(leader.GetState(), request.TargetGaps))
 	if failure == nil {
 		leader.PauseGC(gcPauseDuration)
 	}
@@ -75,11 +76,16 @@ func isSourceOf(state *shard.State, merge *shardpb.Merge) bool {
 		(state.Descriptor.Generation == merge.Source.Generation || state.IsFrozen() && state.Merge.Id == merge.Id)
 }
 
-func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, respond func(*mergepb.Response)) {
-	state, id := leader.GetState(), leader.GetShardID()
+func (service *Service) readSource(leader *replica.Replica, request *mergepb.LeaderRequest, respond func(*mergepb.Response)) {
+	state, id, read := leader.GetState(), leader.GetShardID(), request.Read
 	fail := func(failure *pb.Error) { respond(&mergepb.Response{Error: failure}) }
 	if !isSourceOf(state, read.Merge) || read.Cursor == nil || !leader.IsReadyLeader() {
 		fail(newRefusal("shard %d has changed since the merge began", read.Merge.GetSource().GetId()))
+		return
+	}
+	// A deletion may have marked the bound since checkSource.
+	if failure := service.checkGaps(state, request.TargetGaps); failure != nil && !state.IsFrozen() {
+		fail(failure)
 		return
 	}
 	leader.PauseGC(gcPauseDuration)
@@ -96,7 +102,7 @@ func (service *Service) readSource(leader *replica.Replica, read *mergepb.Read, 
 			if failure != nil {
 				fail(failure)
 			} else {
-				service.readSource(leader, read, respond)
+				service.readSource(leader, request, respond)
 			}
 		})
 	case state.HighestTimestamp < hlc.Timestamp(read.Cursor.GcThreshold):

@@ -151,7 +151,7 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 	added := service.addTarget(leader)
 	request := &mergepb.LeaderRequest{
 		IsSystem: leader.GetShardID().IsSystem(), Key: offer.Start,
-		CheckSource: state.GetOwnGCPolicy(), RetentionPolicyIds: state.Retention.ListIDsAcross(offer.Start),
+		CheckSource: state.GetOwnGCPolicy(), RetentionPolicyIds: state.Retention.ListIDsAcross(offer.Start), TargetGaps: service.describeGaps(state),
 	}
 	service.callLeader(request, func(response *mergepb.Response) {
 		failure, source := response.Error, response.Route.GetShard()
@@ -235,7 +235,7 @@ func (target *target) copyChunk() {
 		// Until the decision, a write that needs the frozen source would keep the target from finishing.
 		target.leader.DrainCommands(callTimeout)
 	}
-	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
+	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read, TargetGaps: target.describeGaps(state)}, func(response *mergepb.Response) {
 		voterRefusal := compareVoterCounts(state.Descriptor, state.Merge.GetSource())
 		switch step := response.Step; {
 		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT:

@@ -24,7 +24,7 @@ func TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod(t *testing.T) {
 	for name, test := range map[string]struct {
 		lateIndex    int
 		deletesBound bool
-	}{"the target": {0, false}, "the source": {1, false}, "at a deleted bound": {1, true}} {
+	}{"the target": {0, false}, "the source": {1, false}, "the target at a deleted bound": {0, true}, "the source at a deleted bound": {1, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startConfiguredBackupCluster(t, configureSevenMachinesWithLongHistory)
@@ -40,16 +40,16 @@ func TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod(t *testing.T) {
 			source.failFiles("changes/") // The merged shard must write the time of the gap.
 			source.machines[3].start()
 			commit := source.putKeys(2, 7)
-			var periodTest assert.TestingT = t
 			if test.deletesBound {
 				source.commitWrite(source.makePurge("", 4))
-				periodTest = knownbug.ExpectFailure(t, "merge-breaks-backup")
+				source.mergeAfterUploadOutage(func() {})
+			} else {
+				require.Nil(t, source.tryMerge())
+				source.store.InjectError = nil
 			}
-			require.Nil(t, source.tryMerge())
-			source.store.InjectError = nil
 			source.requireRestorableRows()
 			periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
-			assert.Len(periodTest, periods, 1)
+			assert.Len(t, periods, 1)
 			require.Less(t, periods[0].StartTimestamp, commit)
 		})
 	}

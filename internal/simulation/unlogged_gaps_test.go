@@ -33,10 +33,8 @@ func startUnfinalizedSource(t *testing.T) *backupCluster {
 // returnToUnfinalizedDisks loses a purge and the row 3. If delaysDirectory is set, the directory has no quorum until machine 5 starts.
 func (cluster *backupCluster) returnToUnfinalizedDisks(delaysDirectory bool) (lost *pb.Purge) {
 	oldDisks := copyDisks(cluster.machines[:3])
-	cluster.requireSuccess("the finalization", func(done func(*pb.Error)) {
-		cluster.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
-	})
-	cluster.runFor(5 * time.Second)
+	cluster.finalizeNewRelease()
+	cluster.runFor(3 * time.Second)
 	lost = cluster.commitWrite(cluster.makePurge("lost", 1))
 	cluster.waitForCoverage(cluster.putKeys(3))
 	cluster.restartOnDisks(func() {

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -35,19 +34,20 @@ func TestMergeBeforeTheFinalizationKeepsOneBackupPeriod(t *testing.T) {
 	source.failFiles("changes/") // The merged shard must write the time of the gap.
 	source.machines[3].start()
 	source.putKeys(2, 7)
-	require.Nil(t, source.tryMerge())
-	source.requireSuccess("the finalization", func(done func(*pb.Error)) {
-		source.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
-	})
-	source.runFor(2 * time.Second)
-	source.store.InjectError = nil
+	source.mergeAfterUploadOutage(source.finalizeNewRelease)
 	source.requireRestorableRows()
 	periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
-	assert.Len(knownbug.ExpectFailure(t, "unlogged-gap-breaks-backup"), periods, 1)
+	assert.Len(t, periods, 1)
 }
 
-// The source's unlogged gap is dropped by the merge, so only the target's keeps its lost writes out of a restore.
+// A merge that cannot wait drops the source's unlogged gap, so only the target's keeps its lost writes out of a restore.
 func TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore(t *testing.T) {
+	for name, isErasureDue := range map[string]bool{"the merge waits": false, "an erasure needs the merge": true} {
+		t.Run(name, func(t *testing.T) { mergeUnfinalizedShardsOnOldDisks(t, isErasureDue) })
+	}
+}
+
+func mergeUnfinalizedShardsOnOldDisks(t *testing.T, isErasureDue bool) {
 	t.Parallel()
 	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
 	for _, upgraded := range source.machines {
@@ -61,6 +61,9 @@ func TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore(t *testing.T
 	}
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 	source.waitForCoverage(source.putKeys(1, 6))
+	if isErasureDue {
+		source.makeBoundDue()
+	}
 	oldDisks := copyDisks(source.machines[3:6])
 	source.waitForCoverage(source.putKeys(7))
 	source.failFiles("changes/") // The merged shard must write the time of the gap.
@@ -72,12 +75,11 @@ func TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore(t *testing.T
 		source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
 	})
 	source.putKeys(2, 8)
-	require.Nil(t, source.tryMerge())
-	source.requireSuccess("the finalization", func(done func(*pb.Error)) {
-		source.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
-	})
-	source.runFor(2 * time.Second)
-	source.store.InjectError = nil
+	if isErasureDue {
+		source.runFor(source.getMaxGapWait())
+		require.Nil(t, source.tryMerge())
+	}
+	source.mergeAfterUploadOutage(source.finalizeNewRelease)
 	source.runFor(30 * time.Second)
 	require.False(t, source.hasRow(source.machines[0], 7))
 	source.requireRestorableRows()

@@ -29,6 +29,14 @@ func (scheduler *Scheduler) SetBackupProgressSource(getBackupProgress func(keysp
 	scheduler.steps.getBackupProgress = getBackupProgress
 }
 
+// GetChangeProgress returns the timestamp after which the backups may still need the changes of span, which has users' keys.
+func (scheduler *Scheduler) GetChangeProgress(span keyspan.Span) hlc.Timestamp {
+	if scheduler.steps.getBackupProgress == nil {
+		return hlc.MaxTimestamp
+	}
+	return scheduler.steps.getBackupProgress(span)
+}
+
 // getProvenGCTime returns a time that contains no recent step of the clocks, or zero. No change file is written during an outage,
 // so the threshold that results from this time never passes them.
 func (scheduler *Scheduler) getProvenGCTime(local Shard) hlc.Timestamp {
