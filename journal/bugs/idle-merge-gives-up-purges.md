@@ -14,6 +14,9 @@ The nine purges since the neighbor's last entry were `given_up`, although their 
 - The former bound in the plan. A [plan is never erased](recovery-plan-keeps-bound.md), so a later purge of that key would be reported as `erased` while every node has it.
 - A later start, from the newest timestamp on the winner's disk. The voters' copies can be of different times, and the winner may have lagged, so a lost purge could count as kept.
 - The shard's ID in each receipt. It misses cross-shard purges, and a directory on old disks issues an ID again.
+- A merge that waits, as it does [for change files](merge-breaks-backup.md). A plan needs the gap until its time is erased, so each power loss would stop merges for up to the erasure deadline,
+  and for all of a legal hold. The merge that removes a purged bound could not wait at all, because that erasure waits for it.
+- Dropping the gap if the directory has no receipt in it for the shard's keys. The directory may be on old disks too, and a lost purge would then count as kept.
 
 Left to try: store the state in the receipts' rows, so that a plan can be erased. Or let the merge list the receipts in the gap that miss its keys, as `resolved_purges`.
 

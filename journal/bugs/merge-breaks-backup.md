@@ -15,8 +15,16 @@ the gap's end, after which no change of that time can be read. A later deletion 
 A first attempt also kept a bound that a deletion had already marked. `TestLogGapKeepsNoDeletedBound` found it in the manifest after `erased`. Waiting for the GC threshold could miss the deadline,
 so such a merge still gives each gap to both halves, as does the merge of a held source with its earlier merges.
 
-**Remains:** The bug shows if such a merge comes before the late shard's next change file. Left to try: drop the key as soon as the change files have passed the gap, and let the erasure wait for that.
+A merge at a marked bound therefore waits until the change files of both shards have passed the gaps of both, or the history has. The target's leader sends its gaps' ends and its progress, and the source decides.
+A later piece that repeats that time does no harm, because the earlier runs already pass the gap. If an erasure needs the merge, the wait ends after a sixteenth of the time between `--history` and `--erasure-deadline`, 75 min by default.
 
-**Tests:** `TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod` in `internal/simulation`, whose case with a deleted bound is expected to fail. On four processes, the backups stayed one period.
+Counting that from the oldest gap of either shard failed in the simulation: the early shard's gap had used it up when the late one returned. It counts from the oldest gap that its own shard's files have not passed.
+
+**Remains:** The bug shows if an erasure needs the merge, and no change file of a shard can be written for that long after its return. A longer wait could miss the deadline.
+With under 128 s between `--history` and `--erasure-deadline`, the wait is shorter than a round of 8 s. A leader of release 0.12.0 does not wait, nor send its gaps.
+
+**Tests:** `TestMergeWithAShardThatReturnedLateKeepsOneBackupPeriod`, `TestDeletedBoundLeavesItsShardInTimeWhileChangeFilesFailAfterPowerLosses` and `TestMergeOfADueBoundKeepsOneBackupPeriod` in `internal/simulation`.
+The last one's long outage is expected to fail. On four processes, the backups stayed one period, and had two without the wait if the bound was deleted.
 
 **Cost:** Up to two keys for each gap in a merged shard's metadata, for one history. One more piece for each former bound, once.
+After a recovery election, a merge at a marked bound waits for the next change files. Its requests have 8 bytes more for each gap, in a field that earlier releases ignore.

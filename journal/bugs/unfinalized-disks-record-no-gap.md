@@ -10,11 +10,21 @@ State: partly fixed
 
 **Fix:** Below version 6, a replica keeps its gaps in memory. The leader logs them once the shard has that version. Until then, plans and change files include them if the cluster has it.
 
-**Remains:** A node that has not yet reached the directory cannot tell its disk from one of an unfinalized cluster, whose files 0.11.0 must still read. Its change files name no gap, so a restore can mix both histories.
-The gap is also lost if the voters restart, after a checkpoint, before it is logged.
+A node that has not yet reached the directory cannot tell its disk from one of an unfinalized cluster, whose files must name no gap. It therefore looks in the repository for a run that ends inside the gap.
+If there is one, or it cannot read the ledger, it writes no change across the gap until it knows the cluster version. Waiting without that evidence would stop the backups of an intact, unfinalized cluster whenever its directory is down.
 
-Naming the gap in a later piece was rejected by argument: after an ordinary power loss and upgrade, a base from inside the gap would count as lost.
+**Remains:** The gap is lost if the voters restart, after a checkpoint, before it is logged. A restore can then mix both histories. A checkpoint of version 5 has no field for the gap, and 0.11.0 stops at an unknown one.
+These were rejected by argument:
 
-**Test:** `TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap` in `internal/simulation`, whose restore is expected to fail if the directory returns late. On six processes, the restore equalled the cluster.
+- Naming the gap in a later piece. After an ordinary power loss and upgrade, a base from inside the gap would count as lost.
+- Naming the gap at once, or leaving its time uncovered. A writer that has restarted continues from the lost run's end, and so connects both histories again.
+- Deriving the gap from the stored `rejoin`. That has only its start, and the restart's own election replaces it.
+- Deferring checkpoints until the directory answers. Its outage would then stop the flushes of intact shards.
+
+Left to try: a file of the node for these gaps, which 0.11.0 would have to ignore.
+
+**Tests:** `TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap`, `TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory` and `TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory` in `internal/simulation`.
+`TestShardOnUnfinalizedDisksKeepsItsGapThroughARestart` is expected to fail. On six processes whose directory returned 25 s late, the restore had the lost row without the check, and equalled the cluster with it.
 
 **Cost:** One more entry at the finalization for each shard that has had a recovery election since its leader started.
+Below version 6, a node that has not reached the directory since its start reads the ledger and the new change files' indexes in each round that meets a new gap.

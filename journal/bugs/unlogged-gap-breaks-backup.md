@@ -1,6 +1,6 @@
-# A merge before `upgrade finalize` breaks intact backups
+# A merge before `upgrade finalize` broke intact backups
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the [log gaps](unfinalized-disks-record-no-gap.md). No release has it.
 
@@ -15,8 +15,10 @@ together with later ones. It was reverted.
 The target cannot tell the two cases apart. A merge step of version 5 cannot carry the source's gaps, and a replica of the source that was moved for the merge does not have them.
 The gaps' keys could not be logged at the finalization either, because that entry could outlive their erasure.
 
-Left to try: let a merge wait until the change files have passed both shards' unlogged gaps, unless an erasure needs it.
+**Fix:** A merge waits until the change files of both shards have passed the unlogged gaps of both. It changes no gap.
+The wait is that of [a marked bound](merge-breaks-backup.md), and so is what remains: a merge that an erasure needs does not outwait a long outage of uploads.
 
-**Tests:** `TestMergeBeforeTheFinalizationKeepsOneBackupPeriod` in `internal/simulation`, which is expected to fail. `TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore` fails with the attempt.
+**Tests:** `TestMergeBeforeTheFinalizationKeepsOneBackupPeriod` in `internal/simulation`. `TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore` covers the failed attempt, with a merge that an erasure needs.
+On four processes, the merge was refused while uploads failed, and the backups stayed one period.
 
-**Cost:** None.
+**Cost:** Below cluster version 6, with a backup schedule, a merge after a recovery election waits for the next change files, at most for one history.
