@@ -56,10 +56,10 @@ func (scheduler *Scheduler) limitThresholdByBackups(local Shard, threshold hlc.T
 
 // getBackupProgress returns the timestamp after which the backups may still need the shard's changes.
 func (scheduler *Scheduler) getBackupProgress(local Shard) hlc.Timestamp {
-	if scheduler.steps.getBackupProgress == nil || local.ID.IsSystem() {
+	if local.ID.IsSystem() {
 		return hlc.MaxTimestamp
 	}
-	return scheduler.steps.getBackupProgress(local.Replica.GetState().Descriptor.GetKeySpan())
+	return scheduler.GetChangeProgress(local.Replica.GetState().Descriptor.GetKeySpan())
 }
 
 // getMaxBackupWait returns for how long from startTime a GC threshold may stay at threshold. That is at most the history, so it delays
