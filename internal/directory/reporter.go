@@ -191,13 +191,26 @@ func (reporter *reporter) makeNodeReport(totals *directorypb.NodeSummary) *direc
 		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
 		PreviousServiceId: reporter.previousServiceID, PreviousHintSequence: reporter.previousHintSequence,
 		Erasure:    reporter.erasure.GetReport(),
-		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
+		Watermarks: directorypb.NewWatermarks(reporter.refineWatermarks(current)), Retention: options.Retention,
 	}
 	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.BoundsErasedThrough, report.RequestedBoundErasure = reporter.bounds.erasedThrough, reporter.bounds.requestedTimestamp
 	report.RecordSequence = reporter.sequence
 	return report
+}
+
+// refineWatermarks returns current, or more precise watermarks in which no file with a span lowers the base below the cluster's.
+// The service would take that for a regression. The erasure target cannot ensure this, because it follows the node's flags and clock.
+func (reporter *reporter) refineWatermarks(current watermark.Map) watermark.Map {
+	maxClusterBase := hlc.MaxTimestamp
+	if reporter.isSynced {
+		maxClusterBase = max(reporter.catalog.GetCluster().GetWatermarkMap().Base, reporter.erasure.GetReportedBase())
+	}
+	if current.Base >= maxClusterBase {
+		return current
+	}
+	return reporter.options.Store.Watermarks.GetWatermarksWithBound(maxClusterBase)
 }
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {

@@ -27,6 +27,8 @@ type Tracker struct {
 	report *directorypb.ErasureReport
 	// lowest holds the lowest watermarks since the node learned report.Epoch, or else since it started.
 	lowest watermark.Map
+	// recentBases are the bases of the last two intervals that the node has reported.
+	recentBases [2]hlc.Timestamp
 }
 
 // NewTracker returns the Tracker of a process that has learned no round.
@@ -34,6 +36,12 @@ func NewTracker() Tracker { return Tracker{lowest: watermark.MakeUnlimited()} }
 
 // GetReport returns the immutable report for the service, or nil before the first round.
 func (tracker *Tracker) GetReport() *directorypb.ErasureReport { return tracker.report }
+
+// GetReportedBase returns an upper bound of the base of each round with this process whose result may not have reached it.
+// There are two, because a round begins while the result of the previous one is being written.
+func (tracker *Tracker) GetReportedBase() hlc.Timestamp {
+	return max(tracker.recentBases[0], tracker.recentBases[1])
+}
 
 // DiscardReport forgets the learned round, as a restart does, but keeps the lowest watermarks.
 func (tracker *Tracker) DiscardReport() { tracker.report = nil }
@@ -55,7 +63,7 @@ func (tracker *Tracker) LearnRound(serviceID, round uint64, current watermark.Ma
 		tracker.report = &directorypb.ErasureReport{
 			ServiceId: serviceID, Epoch: round, PreviousEpoch: tracker.report.Epoch, Lowest: directorypb.NewWatermarks(tracker.lowest),
 		}
-		tracker.lowest = current
+		tracker.recentBases, tracker.lowest = [2]hlc.Timestamp{tracker.recentBases[1], tracker.lowest.Base}, current
 	}
 }
 

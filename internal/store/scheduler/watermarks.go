@@ -26,7 +26,12 @@ func (sampler *WatermarkSampler) AddSource(source func(*watermark.Builder)) {
 // GetWatermarks returns the watermarks of the node's files, and of the snapshots that may become files.
 // A shard that is behind the erasure schedule, as under a hold, lowers only those of its own keys.
 func (sampler *WatermarkSampler) GetWatermarks() watermark.Map {
-	builder := watermark.NewBuilder(sampler.scheduler.Erasure.GetTarget(sampler.scheduler.Clock.GetPhysicalTime()))
+	return sampler.GetWatermarksWithBound(sampler.scheduler.Erasure.GetTarget(sampler.scheduler.Clock.GetPhysicalTime()))
+}
+
+// GetWatermarksWithBound is GetWatermarks with bound in place of the erasure target.
+func (sampler *WatermarkSampler) GetWatermarksWithBound(bound hlc.Timestamp) watermark.Map {
+	builder := watermark.NewBuilder(bound)
 	sampler.scheduler.engine.AddWatermarks(builder)
 	builder.AddAllKeys(sampler.scheduler.GetLogWatermark())
 	for _, addWatermarks := range sampler.sources {
