@@ -30,5 +30,6 @@ relies on the target again. In the simulation the first answer had corrected the
 `TestRestartDuringTheWriteOfARoundIsNoRegression` fail without the fix. `TestRestoredDiskIsDetectedUnderAHoldWithAnEarlierClock` passes with and without it.
 The tester's script on real processes shows an unchanged receipt with either trigger.
 
-**Cost:** A starting node's reports name the spans of all files that are older than its log, as they already did after a long outage. Their size was not measured. No format changes.
+**Cost:** A starting node's reports name the spans of all files that are older than its log, as they already did after a long outage. That is about two keys for each replica, not measured.
+By count, a report would reach the limit of 64 MiB at 4,096 replicas on one node whose bounds all have the maximum of 8 KiB. No format changes.
 A node of an earlier release still has the bug when it restarts.
