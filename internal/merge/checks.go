@@ -31,7 +31,7 @@ func (service *Service) checkShard(leader *replica.Replica, removesBound bool) *
 		return newConflict("shard %d has not finished a split or merge", id)
 	case !leader.IsReplicatedToAll(0, service.IsDestroyed):
 		return newConflict("a replica of shard %d is down, unverified or moving", id)
-	case leader.HasFullDisk():
+	case lacksDiskSpace(leader, removesBound):
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot merge while the disk of a replica is full", id)
 	case service.isHeldPastErasure(state) && removesBound:
 	case service.isHeldPastErasure(state):
@@ -40,6 +40,15 @@ func (service *Service) checkShard(leader *replica.Replica, removesBound bool) *
 		return newConflict("the GC threshold of shard %d is %d, behind the erasure target %d", id, state.GCThreshold, erasureTarget)
 	}
 	return nil
+}
+
+// lacksDiskSpace reports whether a disk of the shard of leader is too full for a merge. Like a point delete, one that mayUseReserve
+// stops only at the reservations.
+func lacksDiskSpace(leader *replica.Replica, mayUseReserve bool) bool {
+	if mayUseReserve {
+		return leader.HasDiskBelowReservations()
+	}
+	return leader.HasFullDisk()
 }
 
 // isHeldPastErasure reports whether a hold keeps history of the shard that is due for erasure. A log has one erasure watermark
@@ -141,7 +150,10 @@ func (service *Service) prepareVoter(id identity.ShardID) *pb.Error {
 	if !machine.GetTree().HasKeysPastEnd() {
 		return nil
 	}
-	if !service.trimming[id] {
+	if disk := service.Store.Disk; !service.trimming[id] {
+		if tableBytes := machine.GetTree().GetStats().TableBytes; disk.IsFull() && tableBytes > disk.GetCompactionSpace() {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "node %d has no space to rewrite the %d bytes of shard %d", service.NodeID, tableBytes, id)
+		}
 		service.trimming[id] = true
 		env.RunTask(service.Executor, service.Loop, env.TaskBackground, machine.GetTree().RemoveKeysPastEnd, func(err error) {
 			delete(service.trimming, id)

@@ -24,6 +24,9 @@ const (
 	maxStalledPassCount = 3
 	// No voter of the target lags by more than maxVoterLag chunks. At the freeze, each has logged all of them.
 	maxVoterLag = 16
+	// maxReserveCopyBytes is what the merge of a purged bound may copy to a disk below its reserve, apart from its last chunk.
+	// After a cancellation, the source splits off its history too.
+	maxReserveCopyBytes = defaultChunkBytes / 2
 	// drainDuration is how long a shard refuses cross-shard writes after each poll for the unresolved ones.
 	drainDuration = 2 * maxPollInterval
 	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
@@ -40,6 +43,10 @@ type target struct {
 	leader *replica.Replica
 	// sourceID is set from the acceptance of an offer until the decision.
 	sourceID uint64
+	// removesBound is set if erasure waits for the merge.
+	removesBound bool
+	// copiedRowBytes sums the records of the chunks that have a readable version.
+	copiedRowBytes int
 	// cursor is the position after the last applied chunk.
 	cursor                    *mergepb.Cursor
 	passCount, passChunkCount int
@@ -166,7 +173,7 @@ func (service *Service) handleOffer(leader *replica.Replica, offer *mergepb.Offe
 		done(failure)
 		switch {
 		case failure == nil:
-			added.sourceID = source.Id
+			added.sourceID, added.removesBound = source.Id, removesBound
 			added.prepareVoters(source)
 		case !added.isStopped():
 			added.stopMerge()
@@ -221,7 +228,8 @@ func (target *target) copyChunk() {
 	if read.Freezes {
 		requiredIndex = slices.Max(target.chunkIndexes)
 	}
-	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(requiredIndex, target.IsDestroyed) || target.leader.HasFullDisk()) {
+	lacksSpace := lacksDiskSpace(target.leader, target.removesBound && target.copiedRowBytes <= maxReserveCopyBytes)
+	if target.freezeTime == 0 && (!target.leader.IsReplicatedToAll(requiredIndex, target.IsDestroyed) || lacksSpace) {
 		target.repeatStep(target.copyChunk, stepTimeout, newConflict("a replica of the target is down, lags or has a full disk"))
 		return
 	}
@@ -237,12 +245,17 @@ func (target *target) copyChunk() {
 	}
 	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read}, func(response *mergepb.Response) {
 		voterRefusal := compareVoterCounts(state.Descriptor, state.Merge.GetSource())
-		switch step := response.Step; {
+		step := response.Step
+		hasRows := (lsm.CopyChunk{Records: step.GetRecords()}).HasReadableVersion(hlc.Timestamp(response.Cursor.GetGcThreshold()))
+		if hasRows {
+			target.copiedRowBytes += len(step.Records)
+		}
+		switch {
 		case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_CONFLICT:
 			target.repeatStep(target.copyChunk, stepTimeout, response.Error)
 		case response.Error != nil:
 			target.abandonMerge(response.Error)
-		case voterRefusal != nil && (lsm.CopyChunk{Records: step.Records}).HasReadableVersion(hlc.Timestamp(response.Cursor.GcThreshold)):
+		case voterRefusal != nil && hasRows:
 			target.abandonMerge(voterRefusal)
 		case step.Kind == shardpb.MergeStep_KIND_FINISH:
 			target.finishMerge(step)

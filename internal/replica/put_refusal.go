@@ -33,3 +33,8 @@ func (replica *Replica) GetPutRefusal() string {
 func (replica *Replica) HasFullDisk() bool {
 	return replica.leadership != nil && replica.leadership.findFullNode(diskFlags) != 0
 }
+
+// HasDiskBelowReservations reports whether a leader knows of a live replica that has no space even for point deletes.
+func (replica *Replica) HasDiskBelowReservations() bool {
+	return replica.leadership != nil && replica.leadership.findFullNode(flagNoPointDeletes|flagNoWrites) != 0
+}

@@ -53,6 +53,7 @@ func (service *Service) collectErasureEvidence(respond func(*directorypb.Service
 				continue
 			case service.getSummary(id) != nil:
 				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.invalidatingNode
+				described.IsDiskFull = service.getSummary(id).IsDiskFull
 				if node.AbsenceWatermark != 0 {
 					described.Reported = directorypb.NewWatermarks(correctForAbsence(node, described.Reported.ToMap(), evidence.Cluster.ToMap()))
 				}

@@ -37,8 +37,8 @@ type Progress struct {
 
 // nodeProgress describes a node that can hold rows.
 type nodeProgress struct {
-	id                        uint32
-	isReachable, hasRestarted bool
+	id                                    uint32
+	isReachable, hasRestarted, isDiskFull bool
 	// reported is unlimited for an unreachable node, and regressed for one without a regression.
 	reported, regressed watermark.Map
 }
@@ -70,7 +70,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		}
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{
-				id: node.NodeId, isReachable: node.Reported != nil, hasRestarted: node.HasRestarted,
+				id: node.NodeId, isReachable: node.Reported != nil, hasRestarted: node.HasRestarted, isDiskFull: node.IsDiskFull,
 				reported: convertLimit(node.Reported), regressed: convertLimit(node.Regressed),
 			})
 		}
@@ -121,7 +121,7 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		return
 	}
 	wasErased := coversPurge(progress.cluster, purge)
-	var unreachable, compacting, restarted []uint32
+	var unreachable, compacting, restarted, full []uint32
 	for _, node := range progress.nodes {
 		hasRows := !coversPurge(node.reported, purge) || !coversPurge(node.regressed, purge)
 		if !node.isReachable && (hasRows || !wasErased) {
@@ -130,6 +130,8 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 			compacting = append(compacting, node.id)
 		} else if node.hasRestarted {
 			restarted = append(restarted, node.id)
+		} else if node.isDiskFull {
+			full = append(full, node.id)
 		}
 	}
 	if wasErased {
@@ -155,10 +157,15 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	if len(compacting) > 0 && !hasCause {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, compacting, "files on %s have not been rewritten yet", formatNodes(compacting))
 	}
-	if len(purge.Delays) == 0 && len(restarted) > 0 {
+	switch {
+	case len(purge.Delays) > 0:
+	case len(restarted) > 0:
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, restarted,
 			"every node has finished, but a restart of %s has delayed the confirmation; fix a node that keeps restarting", formatNodes(restarted))
-	} else if len(purge.Delays) == 0 {
+	case len(full) > 0:
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, full,
+			"every node has finished, but a shard bound inside the purge must also be merged away; if this lasts, free disk space on %s", formatNodes(full))
+	default:
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, nil,
 			"every node has finished, and the directory is confirming that; a shard bound inside the purge must also be merged away and erased")
 	}
