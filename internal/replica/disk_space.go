@@ -15,13 +15,15 @@ type DiskState struct {
 	RefusesPuts, RefusesPointDeletes, RefusesWrites bool
 	// IsExhausted is set shortly before the log would wait for space.
 	IsExhausted bool
+	// MaxAppendBytes bounds, with RefusesPointDeletes, the writes that followers log until the next state in shards that have a quorum without them.
+	MaxAppendBytes int64
 }
 
 const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites
 
 // SetDiskState replaces the state of the node's disk.
 func (host *Host) SetDiskState(state DiskState) {
-	host.diskFlags, host.isDiskExhausted = 0, state.IsExhausted
+	host.diskFlags, host.isDiskExhausted, host.remainingAppendBytes = 0, state.IsExhausted, state.MaxAppendBytes
 	if state.RefusesPuts {
 		host.diskFlags |= flagDiskFull
 	}
@@ -104,13 +106,27 @@ func (leadership *leadership) leaveFullDisk() *pb.Error {
 }
 
 // skipsAppend reports whether a follower falls behind instead of logging the rows of message, so that it keeps its reservations,
-// or any entry, so that it can still vote. It logs them once its shard needs it for a quorum.
+// or any entry, so that it can still vote. It also skips writes that exceed DiskState.MaxAppendBytes, and counts the others.
+// It logs them all once its shard needs it for a quorum.
 func (host *Host) skipsAppend(message *Message) bool {
 	if host.diskFlags&flagNoPointDeletes == 0 || !message.hasFlag(flagQuorumHasSpace) {
 		return false
 	}
 	entries := message.Raft.Entries
-	return host.isDiskExhausted && len(entries) > 0 || !message.Shard.IsSystem() && slices.ContainsFunc(entries, shard.AddsRows)
+	if host.isDiskExhausted && len(entries) > 0 || !message.Shard.IsSystem() && slices.ContainsFunc(entries, shard.AddsRows) {
+		return true
+	}
+	var byteCount int64
+	for _, entry := range entries {
+		if shard.HasWrite(entry) {
+			byteCount += int64(len(entry.Data))
+		}
+	}
+	if byteCount > host.remainingAppendBytes {
+		return true
+	}
+	host.remainingAppendBytes -= byteCount
+	return false
 }
 
 // isOutOfSpace reports whether no quorum can rely on candidate: it refuses all writes, or has fallen behind

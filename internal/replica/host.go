@@ -141,9 +141,10 @@ type Host struct {
 	runningReadCount atomic.Int64
 	readMemory       readMemory
 	isApplyPaused    bool
-	// diskFlags and isDiskExhausted hold the DiskState.
-	diskFlags       messageFlags
-	isDiskExhausted bool
+	// diskFlags, isDiskExhausted and remainingAppendBytes hold the DiskState.
+	diskFlags            messageFlags
+	isDiskExhausted      bool
+	remainingAppendBytes int64
 	// renewClockOffsetLease may be nil.
 	renewClockOffsetLease func(*ClockOffsetLease) *shardpb.ClockOffset
 

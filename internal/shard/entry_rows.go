@@ -15,3 +15,9 @@ func AddsRows(entry raft.Entry) bool {
 			command.GetLoad() != nil || command.GetRestore() != nil || command.GetSplit() != nil
 	})
 }
+
+// HasWrite reports whether entry has rows or range deletes, which still take space after the log's truncation.
+func HasWrite(entry raft.Entry) bool {
+	_, commands, _ := DecodeEntry(entry)
+	return slices.ContainsFunc(commands, func(command *shardpb.Command) bool { return command.GetWrite() != nil || command.GetPrepare() != nil })
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +12,13 @@ import (
 )
 
 // requireBoundedRestarts restarts nodes together, more often than fullDiskFreeBytes has space for segments.
-func (cluster *testCluster) requireBoundedRestarts(nodes []*testNode, stopNode func(*testNode)) {
+// It returns the changes of the first node's usable bytes after 2 and 22 restarts.
+func (cluster *testCluster) requireBoundedRestarts(nodes []*testNode, stopNode func(*testNode)) (changeAfter2, changeAfter22 int64) {
+	for _, node := range nodes { // A power loss would otherwise remove the filler.
+		filler, err := node.fileSystem.Open("/data/filler")
+		require.NoError(cluster.t, err)
+		require.NoError(cluster.t, errors.Join(filler.Sync(), filler.Close(), node.fileSystem.SyncDirectory("/data")))
+	}
 	restartNodes := func(restartCount int) (availableBytes uint64) {
 		for range restartCount {
 			for _, node := range nodes {
@@ -27,8 +34,14 @@ func (cluster *testCluster) requireBoundedRestarts(nodes []*testNode, stopNode f
 		return usage.AvailableBytes + usage.BallastBytes
 	}
 	initialBytes := restartNodes(0)
-	require.GreaterOrEqual(cluster.t, restartNodes(22), initialBytes-fullDiskFreeBytes/8)
-	require.GreaterOrEqual(cluster.t, restartNodes(130), initialBytes-fullDiskFreeBytes/8)
+	changeAfter2 = int64(restartNodes(2) - initialBytes)
+	changeAfter22 = int64(restartNodes(20) - initialBytes)
+	for index := range 130 {
+		require.GreaterOrEqual(cluster.t, restartNodes(1), initialBytes, "restart %d", 23+index)
+	}
+	require.GreaterOrEqual(cluster.t, changeAfter22, int64(0))
+	require.True(cluster.t, nodes[0].store.Disk.RefusesPointDeletes(), "the disk is still full")
+	return changeAfter2, changeAfter22
 }
 
 func TestRestartsOnAFullDiskUseNoSpaceForGood(t *testing.T) {
@@ -39,7 +52,8 @@ func TestRestartsOnAFullDiskUseNoSpaceForGood(t *testing.T) {
 				require.NotNil(t, cluster.writeUntilRefused(1000, func(key string) *pb.Request {
 					return cluster.makeRangeDelete(keyspan.FromKey([]byte(key)))
 				}))
-				cluster.requireBoundedRestarts(selectNodes(cluster), stopNode)
+				changeAfter2, changeAfter22 := cluster.requireBoundedRestarts(selectNodes(cluster), stopNode)
+				require.GreaterOrEqual(t, changeAfter22, 2*changeAfter2)
 				require.Equal(t, "value", cluster.get("key"))
 			})
 		}

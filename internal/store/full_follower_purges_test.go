@@ -2,18 +2,16 @@ package store
 
 import (
 	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-// The follower logs more purges than it can flush, so the log keeps the segment of each start.
+// If the follower logged more purges than it can flush, the log would keep the segment of each start.
 func TestFullFollowerRestartsAfterManyPurges(t *testing.T) {
 	const purgeCount, restartCount = 10000, 500
 	cluster := startFullCluster(t, func(*testCluster) []*testNode { return nil })
@@ -27,15 +25,37 @@ func TestFullFollowerRestartsAfterManyPurges(t *testing.T) {
 		request := cluster.makeRangeDelete(keyspan.FromKey(fmt.Appendf(nil, "tenant-%0200d", index)))
 		require.NotNil(t, cluster.sendRequest(cluster.waitForLeader(), request, time.Second).GetWrite(), "purge %d", index)
 	}
-	var err error
-	for index := 0; index < restartCount && err == nil; index++ {
+	startBytes := full.store.Disk.GetLogReserve(full.store.Disk.GetUsage()) / 8
+	for index := range restartCount {
 		full.kill()
-		if err = cluster.tryStartNode(full); err == nil {
-			cluster.world.RunFor(800 * time.Millisecond)
-		}
+		cluster.startNode(full)
+		cluster.world.RunFor(800 * time.Millisecond)
+		require.GreaterOrEqual(t, full.store.Disk.GetUsage().AvailableBytes, startBytes, "restart %d", index)
 	}
-	if err != nil {
-		require.ErrorIs(t, err, syscall.ENOSPC)
-	}
-	assert.NoError(knownbug.ExpectFailure(t, "purges-and-restarts-exhaust-ballast"), err)
+}
+
+func TestRestartedFollowerLogsNoRowsBeforeItsFirstMaintenance(t *testing.T) {
+	cluster := startFullCluster(t, func(*testCluster) []*testNode { return nil })
+	full, value := cluster.listFollowers()[0], makeIncompressibleValue(100<<10)
+	cluster.fillDisk(full, 1<<20)
+	cluster.world.RunFor(time.Second)
+	full.kill()
+	cluster.put("large", value)
+	cluster.startNode(full)
+	full.process.SetStalled(env.TaskFlush, true)
+	cluster.world.RunFor(2 * time.Second)
+	require.Less(t, full.getFileBytes(".log"), len(value))
+}
+
+// The tables are larger than the snapshot, but the disk would still lack the log's reservation without them.
+func TestFollowerKeepsItsOutdatedTablesIfTheSnapshotCannotFit(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.put("key", "value")
+	cluster.requestCheckpoints()
+	full := cluster.listFollowers()[0]
+	cluster.fillDisk(full, 1<<20)
+	cluster.world.RunFor(time.Second)
+	cluster.put("key", "other")
+	cluster.world.RunFor(2 * time.Minute)
+	require.True(t, full.store.shardsByID[testShardID].isRunning())
 }

@@ -30,6 +30,9 @@ func (store snapshotInstaller) discardOutdatedTables(incoming *snapshot.Incoming
 	}
 	freedBytes := outdated.GetMachine().GetTree().GetUnsharedTableBytes()
 	missingBytes := incoming.EstimatedBytes - store.Disk.GetCompactionSpace()/2
+	if usage := store.Disk.GetUsage(); usage.AvailableBytes < store.Disk.GetLogReserve(usage) { // No snapshot may use that reservation.
+		missingBytes += int64(store.Disk.GetLogReserve(usage) - usage.AvailableBytes)
+	}
 	if missingBytes <= 0 || missingBytes > freedBytes {
 		return
 	}

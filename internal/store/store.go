@@ -136,13 +136,20 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	space, err := store.Disk.MeasureVolumes()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("measure disk space: %w", err), store.Close())
+	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
 	options.Transport.RegisterPrefetcher(transport.ChannelReplica, store.prefetchMessages)
 	store.Snapshots.RegisterHandler(options.Endpoint)
 	store.Verifier.RegisterHandlers()
 	store.Timestamps.RegisterHandler()
 	options.Liveness.Subscribe(store.handlePeerEvent)
-	options.Loop.Post(store.startRecoveredReplicas)
+	options.Loop.Post(func() {
+		store.startRecoveredReplicas()
+		store.Disk.RecordDiskUsage(space) // Until maintenance has measured a full disk, the replicas would catch up as if it had space.
+	})
 	return store, nil
 }
 

@@ -67,6 +67,9 @@ func (monitor *DiskMonitor) PrepareRollback() error {
 func (monitor *DiskMonitor) RecordDiskUsage(measurement diskspace.Measurement) {
 	wasFull, usage, diskState := monitor.IsFull(), measurement.Usage, measurement.State
 	monitor.RecordMeasurement(measurement)
+	if diskState.RefusesPointDeletes {
+		diskState.MaxAppendBytes = monitor.GetAppendSpace(monitor.scheduler.log.GetBytes())
+	}
 	if diskState.RefusesPuts && !wasFull {
 		monitor.scheduler.Logger.Warn("the disk is nearly full; shards without a quorum of other disks refuse puts", "available_bytes", usage.AvailableBytes)
 	}
