@@ -39,7 +39,8 @@ func (isolated *isolatedShard) stopLeaderAfterItsReport(duration time.Duration) 
 }
 
 // moveLeadershipAfterBoots writes until bootCount boots have logged an offset, and moves the leadership after duration.
-func (isolated *isolatedShard) moveLeadershipAfterBoots(bootCount int, duration time.Duration) {
+// It returns the voter that has rebooted and the others.
+func (isolated *isolatedShard) moveLeadershipAfterBoots(bootCount int, duration time.Duration) (rebooted *machine, others []*machine) {
 	for range 2 {
 		isolated.moveLeadership()
 		isolated.putKey(isolated.keyIndex+1, 1)
@@ -51,12 +52,15 @@ func (isolated *isolatedShard) moveLeadershipAfterBoots(bootCount int, duration 
 		isolated.transferLeader(firstShard+1, leader)
 		isolated.putKey(isolated.keyIndex+1, 1)
 	}
-	rebooted := isolated.findLeadingVoter()
+	rebooted = isolated.findLeadingVoter()
 	isolated.runFor(duration)
 	isolated.moveLeadership()
-	// The rebooted voter would date the first offsets by its start, unless the others report before it.
-	others := slices.DeleteFunc(slices.Clone(isolated.voters), func(voter *machine) bool { return voter == rebooted })
-	isolated.setLinksBlocked(others, isolated.machines[:3], false)
+	return rebooted, slices.DeleteFunc(slices.Clone(isolated.voters), func(voter *machine) bool { return voter == rebooted })
+}
+
+// reportFirst lets voters reach the directory before the remaining ones.
+func (isolated *isolatedShard) reportFirst(voters ...*machine) {
+	isolated.setLinksBlocked(voters, isolated.machines[:3], false)
 	isolated.runFor(10 * time.Second)
 }
 
@@ -78,8 +82,19 @@ func TestLoggedOffsetOfRightClocksDelaysNoRow(t *testing.T) {
 			isolated.runFor(interval)
 			isolated.rebootVoters()
 		}},
-		"5 boots":  {inject: func(isolated *isolatedShard) { isolated.moveLeadershipAfterBoots(5, interval) }},
-		"33 boots": {openBug: bug, keep: 5 * time.Minute, inject: func(isolated *isolatedShard) { isolated.moveLeadershipAfterBoots(33, interval) }},
+		"5 boots": {inject: func(isolated *isolatedShard) { isolated.moveLeadershipAfterBoots(5, interval) }},
+		"5 boots, and the rebooted voter reports last": {inject: func(isolated *isolatedShard) {
+			_, others := isolated.moveLeadershipAfterBoots(5, interval)
+			isolated.reportFirst(others...)
+		}},
+		"5 boots, and the rebooted voter reports first": {openBug: bug, inject: func(isolated *isolatedShard) {
+			rebooted, _ := isolated.moveLeadershipAfterBoots(5, interval)
+			isolated.reportFirst(rebooted)
+		}},
+		"33 boots": {openBug: bug, keep: 5 * time.Minute, inject: func(isolated *isolatedShard) {
+			_, others := isolated.moveLeadershipAfterBoots(33, interval)
+			isolated.reportFirst(others...)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keep := cmp.Or(test.keep, defaultKeep)

@@ -24,6 +24,8 @@ The second could be fixed by a leader that logs old offsets again in its own clo
 
 **Test:** `TestLoggedOffsetOfRightClocksDelaysNoRow` in `internal/simulation`, with an expected failure for each remaining case. The cases `start, and two failovers` and `start, report and failover` of
 `TestRowThatIsWrittenWithoutTheDirectoryAgesInElapsedTime` check that no row goes early.
+The case `5 boots` leaves the order of the reports open, and meets the first remaining case on 1 of 11 seeds, which is not its own. Two more cases fix that order: with the
+rebooted voter last it passes on all 11, and with that voter first it fails on all, as expected.
 
 On real processes, both triggers then had lags of 5 and 4 s, in one run each.
 
