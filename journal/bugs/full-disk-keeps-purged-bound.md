@@ -14,6 +14,8 @@ A full node does not begin a rewrite for a merge that does not fit. A receipt th
 
 **Limit:** Below the reservations a node skips rows and splits, so like a stopped node it keeps its shards from merging. The receipt names it.
 
+On real processes, the purge was erased in 16 s, and in 14 s in the control (one run each).
+
 **Test:** The four tests of `internal/simulation/full_disk_bound_test.go`. Those with ten seeds first run for an erasure deadline: without that, 3 of 30 runs showed
 [known-bound-in-watermarks](known-bound-in-watermarks.md), because a shard lagged in the cluster's first round. With it, 0 of 80 did.
 

@@ -1,23 +1,35 @@
 # After many purges, restarts on a full disk still exhaust the ballast
 
-State: open
+State: fixed
 
-**Found by:** a model tester of the disks and feeds. 0.11.0 has it too: the fix of [restarts-exhaust-ballast](restarts-exhaust-ballast.md) is incomplete.
+**Found by:** a model tester of the disks and feeds. 0.11.0 has it too: the fix of [restarts-exhaust-ballast](restarts-exhaust-ballast.md) was incomplete.
 
 **How it showed:** Another program filled the volume of one of three nodes of 256 MiB, and a client sent 25,000 purges of short prefixes. The full node was then killed
 and started every 0.8 s. In three runs, start 21, 12 and 11 failed with "open log: the batch does not fit". Without the purges, all 90 starts succeeded.
-No acknowledged write is lost: once space is freed, the node starts and `verify` reports `CONSISTENT`.
+No acknowledged write was lost.
 
-**Cause,** from the code and the files' sizes, without a trace:
+**Cause:**
 
-1. The healthy majority refuses no purge, so the full follower logs them until `IsExhausted`, at 384 KiB of usable space. A flush must leave 256 KiB (`CheckTableWrite`).
-   The last entries thus cannot be flushed, and keep their segment and all later ones.
-2. Each start sets `startBytes` to half of the remaining ballast (`RefillBallasts`). The node is then no longer exhausted, and logs more entries that it cannot flush.
-3. Range tombstones go to the manifest, for which `CheckTableWrite` keeps no space. With large purges it grew to 9 MB.
+1. The healthy majority refuses no purge, so the full follower logged them until `IsExhausted`. The last entries could not be flushed, and kept their segment and all later ones.
+2. That level halves with each start that cannot refill the ballast, so the node then logged more.
+3. A node had no disk state until its first maintenance. After each start it caught up as if it had space, even with rows.
 
-`TestRestartsOnAFullDiskUseNoSpaceForGood` misses it, because its purges are refused before they leave much to flush.
+**Fix:** A follower that its quorum does not need logs writes only while three times its log, up to half of the log's reservation, fits above the full space for a start.
+It counts each append against that, because a catch-up is faster than the measurements. `Open` measures the disk.
 
-**Fix:** None was attempted. The tester suggests skipping appends while the write buffers and pending tombstones would not fit above the part kept for a start,
-and deriving that part from the reservation instead of the remaining ballast.
+The follower now falls behind sooner, which showed a sibling: below the log's reservation it discarded its tables for a snapshot that still could not fit. It now counts that deficit.
 
-**Test:** `TestFullFollowerRestartsAfterManyPurges` in `internal/store` is an expected failure. Each of its starts keeps only 1 KiB, so it needs about 340 restarts.
+On real processes, all 90 starts succeeded in the tester's default case, its control, its case of large purges (twice), and that case with three full disks.
+
+**Failed attempts:**
+
+| Attempt | Result |
+|---|---|
+| Only the limit, without the measurement in `Open` | The simulated test passed, but real start 18 failed. Single starts added up to 136 KiB to the log. |
+| The limit for all entries | `TestFullLeaderKeepsTheSpaceForItsNextStart` failed. Such a follower also could not advance its GC threshold, which frees space. |
+
+**Limit:** The factor of three is an estimate: one test had 2.6. A follower that its quorum needs logs everything, and a snapshot's tombstones may still take space down to the part for a start.
+
+**Test:** `TestFullFollowerRestartsAfterManyPurges`, `TestRestartedFollowerLogsNoRowsBeforeItsFirstMaintenance` and `TestFollowerKeepsItsOutdatedTablesIfTheSnapshotCannotFit` in `internal/store`.
+
+**Cost:** A full follower stops applying purges at 3/16 to 11/16 of the log's reservation, instead of 3/16 or less. Below that, no purge frees its space, even after a restart. No format changes.

@@ -34,3 +34,5 @@ or with more than a step of uncommitted entries and no quorum. Both follow from 
 **Cost:** A node that restarts on a full disk truncates sooner, so a replica that is down meanwhile may need a snapshot. During such a flush the node may refuse range deletes.
 
 **Test:** `TestRestartsOnAFullDiskUseNoSpaceForGood`, `TestRestartsWithoutAQuorumKeepSpaceAndUncommittedEntries` and `TestRestartsFlushIntoTheLogReservation` in `internal/store`.
+The first was weakened with the fix: it allowed a loss of 12.5 KiB, and its power losses removed the unsynced filler, so those disks were empty. It has its original bound at 22 restarts again,
+keeps the filler, and allows no loss from then on.
