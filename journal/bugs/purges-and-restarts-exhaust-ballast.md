@@ -20,6 +20,7 @@ It counts each append against that, because a catch-up is faster than the measur
 The follower now falls behind sooner, which showed a sibling: below the log's reservation it discarded its tables for a snapshot that still could not fit. It now counts that deficit.
 
 On real processes, all 90 starts succeeded in the tester's default case, its control, its case of large purges (twice), and that case with three full disks.
+So did 450 starts after 18,000 purges, with 692 KiB left after 100 and 676 KiB at the end.
 
 **Failed attempts:**
 
@@ -29,6 +30,7 @@ On real processes, all 90 starts succeeded in the tester's default case, its con
 | The limit for all entries | `TestFullLeaderKeepsTheSpaceForItsNextStart` failed. Such a follower also could not advance its GC threshold, which frees space. |
 
 **Limit:** The factor of three is an estimate: one test had 2.6. A follower that its quorum needs logs everything, and a snapshot's tombstones may still take space down to the part for a start.
+A manifest that has no space for its rewrite still grew by about 50 bytes with each start.
 
 **Test:** `TestFullFollowerRestartsAfterManyPurges`, `TestRestartedFollowerLogsNoRowsBeforeItsFirstMaintenance` and `TestFollowerKeepsItsOutdatedTablesIfTheSnapshotCannotFit` in `internal/store`.
 
