@@ -90,6 +90,8 @@ func (app *app) waitForBackupStatus(ctx context.Context, cluster *client.Client,
 		status, err := cluster.GetBackupStatus(ctx)
 		switch {
 		case ctx.Err() != nil:
+		case errors.Is(err, client.ErrClusterReplaced): // It matches ErrUnavailable too, but is final.
+			return nil, err
 		case errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded):
 			app.printProgress("Waiting for the cluster: %v", err)
 		case err != nil || isFinal(status):

@@ -44,6 +44,7 @@ func (export *exporter) readVersionPage(ctx context.Context, request *pb.ScanVer
 	for {
 		if request.OlderThan != 0 && request.OlderThan <= request.StartTimestamp { // No read returns an older version of the first key.
 			request.Span.Start, request.OlderThan = keyspan.GetSuccessor(request.Span.Start), 0
+			return export.readVersionPage(ctx, request) // The next key may begin another shard.
 		}
 		if request.Span.GetKeySpan().IsEmpty() {
 			return &pb.ScanVersionsResponse{}, nil

@@ -721,3 +721,5 @@
 | [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |
 | [The `recover` of an earlier release founded a successor that reported a lost purge as `erased`](old-recover-command-reports-lost-purge-erased.md) | fixed |
 | [A restore logged a shard's rows on its neighbor's replicas, where their purge did not wait for them](restore-logs-rows-in-neighbor-shard.md) | fixed |
+| [`backup create` and `backup restore` never ended after a `recover`](backup-command-hangs-after-recover.md) | fixed |
+| [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
