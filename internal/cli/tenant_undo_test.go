@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,37 @@ func TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks(t *testing.T) {
 	require.NoError(t, os.Rename(undo.directory+"-unmounted", undo.directory))
 	result := <-results
 	require.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	undo.requireRows("a/", undo.expectedRows...)
+}
+
+func TestUndoOfATenantHoldsButDoesNotMarkAPurgeThatItCannotCopy(t *testing.T) {
+	t.Parallel()
+	undo := startPolicyUndo(t, "purge")
+	undo.requireExit(exitSuccess, "role", "grant", "tenant", "read-held", "--start", "a/m/", "--end", "a0")
+	undo.requireExit(exitSuccess, "shard", "split", "other") // No hold keeps the GC threshold of that shard.
+	results := make(chan commandResult, 1)
+	go func() { // The limit keeps the undo at its copy until all purges have left the history.
+		results <- undo.runWithDelayedAnswer(func() {
+			undo.requireExit(exitSuccess, "limit", "set", "--prefix", "a/", "--rows-per-second", "1")
+		}, "purge", "undo", undo.reference, "--user", "app", "--timeout", "5m")
+	}()
+	undo.waitUntil(func() bool {
+		holds := runJSON[struct{ Holds []holdRecord }](undo.commandRunner, "hold", "list").Holds
+		return len(results) > 0 || slices.ContainsFunc(holds, func(hold holdRecord) bool {
+			return strings.HasPrefix(hold.Name, "undo-") && hold.State == "active"
+		})
+	})
+	undo.source.restartWithShortHistory()
+	undo.waitUntilForgotten("other", undo.putRow("other", "value"))
+	undo.requireExit(exitSuccess, "limit", "remove", "--prefix", "a/")
+	result := <-results
+	require.Equal(t, exitOutcomeUnknown, result.exitCode, result.stderr)
+	require.Len(t, undo.readRows("scan", "--prefix", "a/m/"), 601)
+	denied := undo.listPurgeRecords("a/0")[0]
+	require.NotEqual(t, "undone", denied.State)
+	require.Contains(t, result.stderr, denied.PurgeID)
+	require.Contains(t, undo.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
+	undo.requireExit(exitSuccess, undo.arguments...)
 	undo.requireRows("a/", undo.expectedRows...)
 }
 

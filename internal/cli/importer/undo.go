@@ -29,6 +29,8 @@ type Undo struct {
 	LostPurges []*pb.Purge
 	// spool is nil if the loads read the rows from the cluster.
 	spool *rowSpool
+	// deniedIDs are those of LostPurges whose rows the undo holds, but was denied.
+	deniedIDs []string
 }
 
 // undoStep reads the rows of one purge.
@@ -158,7 +160,12 @@ func (undo *Undo) Run(ctx context.Context, isUnrestricted bool) (_ Progress, err
 	if err != nil {
 		return Progress{}, err
 	}
-	return undo.loadRows(ctx, undoneIDs)
+	progress, err := undo.loadRows(ctx, undoneIDs)
+	if err == nil && len(undo.deniedIDs) > 0 {
+		err = fmt.Errorf("these purges have left the history during the undo, so a user with read-held must load their rows within an hour: %s; "+
+			"the other rows are done", FormatIDs(undo.deniedIDs))
+	}
+	return progress, err
 }
 
 // keepRows makes the rows of each of purges, which are oldest first, available to loadRows, or drops that purge from the target.
@@ -167,8 +174,11 @@ func (undo *Undo) keepRows(ctx context.Context, purges []*pb.Purge) error {
 		return err
 	}
 	for _, purge := range slices.DeleteFunc(purges, undo.isLost) {
-		if err := undo.spool.saveRows(ctx, undo.newStep(purge)); err != nil && !undo.dropIfLost(purge, err) {
+		err := undo.spool.saveRows(ctx, undo.newStep(purge))
+		if err != nil && !undo.dropIfLost(purge, err) {
 			return fmt.Errorf("read the rows of purge %s: %w", purge.Id, err)
+		} else if isHeldReadDenied(err) {
+			undo.deniedIDs = append(undo.deniedIDs, purge.Id)
 		}
 	}
 	return nil
