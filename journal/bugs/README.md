@@ -704,9 +704,9 @@
 | [A purge of 1,200 or more shards stalls every tenant](large-purge-stalls-cluster.md) | fixed |
 | [A feed of small rows that resumes 3 s behind waits for stalled catch-ups](late-feed-waits-for-stalled-catch-ups.md) | partly fixed |
 | [With a short `--every`, changes of the directory's leader kept the last keys from getting a base](leader-changes-starve-last-keys.md) | fixed |
-| [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | open |
+| [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | fixed |
 | [A merge after a power loss keeps a successor from continuing the backups](merged-gap-stops-successor-backups.md) | fixed |
-| [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | open |
+| [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | fixed |
 | [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | open |
 | [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | fixed |
@@ -723,3 +723,4 @@
 | [A restore logged a shard's rows on its neighbor's replicas, where their purge did not wait for them](restore-logs-rows-in-neighbor-shard.md) | fixed |
 | [`backup create` and `backup restore` never ended after a `recover`](backup-command-hangs-after-recover.md) | fixed |
 | [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
+| [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
