@@ -707,11 +707,11 @@
 | [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | fixed |
 | [A merge after a power loss keeps a successor from continuing the backups](merged-gap-stops-successor-backups.md) | fixed |
 | [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | fixed |
-| [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | open |
+| [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | fixed |
 | [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | fixed |
 | [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |
-| [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | open |
+| [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | fixed |
 | [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
 | [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |
 | [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |
