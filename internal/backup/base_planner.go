@@ -29,6 +29,8 @@ type basePlanner struct {
 	work   *dispatcher
 	// finishedRuns wait for a segment.
 	finishedRuns []*backuppb.Run
+	// hasFinishedRun lets the planner renew an earlier leader's hold. Without progress, leader changes must not prolong that.
+	hasFinishedRun bool
 	// timestamp is that of the next bases. Without change files, all spans must have the same one.
 	timestamp uint64
 	// nextPlanTime and nextFullListTime are monotonic. plannedRequest is the last plan's requested_timestamp.
@@ -101,7 +103,7 @@ func (planner *basePlanner) prepareAttempt(request *backuppb.WorkRequest) *backu
 }
 
 func (planner *basePlanner) addRun(request *backuppb.WorkRequest, response *backuppb.WorkResponse) *backuppb.WorkRequest {
-	planner.finishedRuns = append(planner.finishedRuns, response.Run)
+	planner.finishedRuns, planner.hasFinishedRun = append(planner.finishedRuns, response.Run), true
 	if bytes.Equal(response.Run.Span.End, request.WriteBase.Span.End) {
 		return nil
 	}
@@ -128,7 +130,7 @@ func (planner *basePlanner) needsNewTimestamp() bool {
 		return uint64(writer.collector.lastSurveyed) >= hold.timestamp
 	case writer.collector.publishedThrough < writer.collector.lastSurveyed: // An unavailable shard must not delay the others' erasure.
 		return false
-	case isUnreadable || hold.timestamp != 0 && planner.work.findStall() == nil:
+	case isUnreadable || planner.work.findStall() == nil && (hold.timestamp != 0 || planner.hasFinishedRun && writer.findBaseHoldName() != ""):
 		hold.createOrRenew(writer.Service)
 		return false
 	}
@@ -212,9 +214,11 @@ func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 	}
 	writer := planner.writer
 	for _, span := range subtractSpans(planner.survey.dueSpans, keyspan.Merge(started)) {
-		for _, part := range planner.divideSpan(span) {
-			run := &backuppb.Run{Span: pb.NewSpan(part)}
-			requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
+		for _, ascending := range divideByBaseAge(span, planner.survey.dueRegions) {
+			for _, part := range planner.divideSpan(ascending) {
+				run := &backuppb.Run{Span: pb.NewSpan(part)}
+				requests = append(requests, &backuppb.WorkRequest{Url: writer.getURL(), RepositoryId: writer.target.RepositoryId, WriteBase: run})
+			}
 		}
 	}
 	sortByBaseAge(requests, planner.survey.dueRegions)

@@ -11,13 +11,26 @@ import (
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
+func getRegionSpan(region watermark.Span) keyspan.Span { return region.Span }
+
+// divideByBaseAge divides span before each of dueRegions whose base is older than that of the previous one. A request proceeds in
+// key order, so each part then starts with its oldest base, and an interrupted request continues where its last published run ended.
+func divideByBaseAge(span keyspan.Span, dueRegions []watermark.Span) (parts []keyspan.Span) {
+	regions := findOverlapping(dueRegions, getRegionSpan, span)
+	for index := 1; index < len(regions); index++ {
+		if region := regions[index]; region.Timestamp < regions[index-1].Timestamp {
+			parts, span.Start = append(parts, keyspan.Span{Start: span.Start, End: region.Start}), region.Start
+		}
+	}
+	return append(parts, span)
+}
+
 // sortByBaseAge sorts requests by the newest base of their keys in dueRegions, oldest first. Unlike the queue, this order survives a leader change.
 // The oldest base of a request would not do: one key that always fails would keep its whole shard first.
 func sortByBaseAge(requests []*backuppb.WorkRequest, dueRegions []watermark.Span) {
-	getSpan := func(region watermark.Span) keyspan.Span { return region.Span }
 	timestamps := make(map[*backuppb.WorkRequest]hlc.Timestamp, len(requests))
 	for _, request := range requests {
-		for _, region := range findOverlapping(dueRegions, getSpan, request.WriteBase.Span.GetKeySpan()) {
+		for _, region := range findOverlapping(dueRegions, getRegionSpan, request.WriteBase.Span.GetKeySpan()) {
 			timestamps[request] = max(timestamps[request], region.Timestamp)
 		}
 	}

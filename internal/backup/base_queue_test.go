@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/backup/backuppb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -48,6 +49,16 @@ func TestNewPlanKeepsTheTurnOfEachKey(t *testing.T) {
 			require.Equal(t, parseSpans(test.expected), actual)
 		})
 	}
+}
+
+func TestEachPartOfADueSpanStartsWithItsOldestBase(t *testing.T) {
+	makeSpan := func(start, end byte) keyspan.Span { return keyspan.Span{Start: []byte{start}, End: []byte{end}} }
+	var regions []watermark.Span
+	for index, timestamp := range []hlc.Timestamp{9, 0, 5, 5, 7, 2, 3, 1} {
+		regions = append(regions, watermark.Span{Span: makeSpan(byte(10*index), byte(10*index+10)), Timestamp: timestamp})
+	}
+	require.Equal(t, []keyspan.Span{makeSpan(5, 10), makeSpan(10, 50), makeSpan(50, 70)}, divideByBaseAge(makeSpan(5, 70), regions))
+	require.Equal(t, []keyspan.Span{makeSpan(10, 45)}, divideByBaseAge(makeSpan(10, 45), regions))
 }
 
 func TestRequestsAreSortedByTheirNewestBase(t *testing.T) {

@@ -21,16 +21,13 @@ import (
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
-// saturationDivisor lowers the rate of a node that is short of CPU.
-const saturationDivisor = 4
-
 // maxBaseWait is the age from which a base is written around an unresolved write.
 const maxBaseWait = 5 * time.Second
 
 var fileBuilders = sync.Pool{New: func() any { return new(repository.FileBuilder) }}
 
 // handleWork accepts twice a dispatcher's requests, because each holds a file in memory.
-func (service *Service) handleWork(_ identity.NodeID, request *backuppb.WorkRequest, respond func(*backuppb.WorkResponse)) {
+func (service *Service) handleWork(requester identity.NodeID, request *backuppb.WorkRequest, respond func(*backuppb.WorkResponse)) {
 	if service.workCount >= 2*maxNodeWorkCount {
 		respond(&backuppb.WorkResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%d files are in progress", service.workCount)})
 		return
@@ -40,7 +37,7 @@ func (service *Service) handleWork(_ identity.NodeID, request *backuppb.WorkRequ
 		response := new(backuppb.WorkResponse)
 		opened, err := task.openRepository(request.Url, request.RepositoryId)
 		if err == nil {
-			err = addURL(request.Url, task.runWork(opened, request, response))
+			err = addURL(request.Url, task.runWork(opened, requester, request, response))
 		}
 		response.Error = convertError(err)
 		service.workCount--
@@ -48,10 +45,12 @@ func (service *Service) handleWork(_ identity.NodeID, request *backuppb.WorkRequ
 	})
 }
 
-func (task *task) runWork(opened *repository.Repository, request *backuppb.WorkRequest, response *backuppb.WorkResponse) (err error) {
+func (task *task) runWork(opened *repository.Repository, requester identity.NodeID, request *backuppb.WorkRequest,
+	response *backuppb.WorkResponse,
+) (err error) {
 	switch {
 	case request.WriteBase != nil:
-		response.Run, err = task.writeBase(opened, request.WriteBase)
+		response.Run, err = task.writeBase(opened, requester, request.WriteBase)
 	case request.VerifyFiles != nil:
 		err = task.runBlocking(func() error { return opened.VerifyFiles(request.VerifyFiles) })
 	case request.VerifyReceipts != "":
@@ -98,13 +97,16 @@ type baseWriter struct {
 	finishUpload func()
 	// hasPage is set once a page has been read.
 	hasPage bool
+	// requester sent the request, which arrived at the monotonic startTime.
+	requester identity.NodeID
+	startTime time.Duration
 }
 
 // isScheduled reports whether change files continue the bases, so that each run may have its own timestamp.
 func (writer *baseWriter) isScheduled() bool { return writer.changeWriter != nil }
 
 // writeBase writes the first readable keys of requested, which it reads from the local replica.
-func (task *task) writeBase(opened *repository.Repository, requested *backuppb.Run) (_ *backuppb.Run, err error) {
+func (task *task) writeBase(opened *repository.Repository, requester identity.NodeID, requested *backuppb.Run) (_ *backuppb.Run, err error) {
 	run := proto.CloneOf(requested)
 	resolved, err := task.findResolvedSpan(run.Span.GetKeySpan(), hlc.Timestamp(run.EndTimestamp))
 	if err != nil {
@@ -115,6 +117,8 @@ func (task *task) writeBase(opened *repository.Repository, requested *backuppb.R
 		Span: run.Span.GetKeySpan(), Start: hlc.Timestamp(run.StartTimestamp), ReadTimestamp: hlc.Timestamp(run.EndTimestamp),
 		MaxBytes: task.Tuning.PageBytes,
 	}}
+	task.observeDirectoryTerm()
+	writer.requester, writer.startTime = requester, task.Loop.GetMonotonicTime()
 	for run.FirstSequence = 1; run.LastSequence < runFileCount && !writer.isComplete && err == nil; {
 		err = writer.writeFile(opened)
 	}
@@ -152,9 +156,12 @@ func (task *task) findResolvedSpan(span keyspan.Span, timestamp hlc.Timestamp) (
 func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {
 	writer.builder.Reset()
 	for pageCount := 0; pageCount < filePageCount && !writer.isComplete && err == nil; pageCount++ {
-		err = writer.addPage()
-		if writer.hasPage && writer.isScheduled() && hasCode(err, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD) {
-			writer.isComplete, err = true, nil // The run ends early, and the next one has a later timestamp.
+		var hasTurn bool
+		if hasTurn, err = writer.waitForTurn(); hasTurn {
+			err = writer.addPage()
+		}
+		if !hasTurn && err == nil || writer.hasPage && writer.isScheduled() && hasCode(err, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD) {
+			writer.isComplete, err = true, nil // The run ends early. Under a schedule, the next one has a later timestamp.
 			if pageCount == 0 {
 				return nil
 			}
@@ -169,17 +176,8 @@ func (writer *baseWriter) writeFile(opened *repository.Repository) (err error) {
 	return writer.runBlocking(func() error { return opened.WriteDataFile(name, writer.builder) })
 }
 
-// addPage adds one piece, at the node's rate. The run ends with its shard.
+// addPage adds one piece. The run ends with its shard.
 func (writer *baseWriter) addPage() error {
-	now := writer.Loop.GetMonotonicTime()
-	duration := time.Duration(writer.Tuning.PageBytes) * time.Second / time.Duration(writer.Tuning.BytesPerSecond)
-	if writer.Executor.IsSaturated() {
-		duration *= saturationDivisor
-	}
-	writer.nextReadTime = max(writer.nextReadTime, now) + duration
-	if delay := writer.nextReadTime - duration - now; delay > 0 {
-		writer.sleep(delay)
-	}
 	local := writer.Store.FindReplicaByKey(writer.query.Span.Start, false)
 	if local == nil {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the replica has moved")

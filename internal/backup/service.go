@@ -51,7 +51,7 @@ type Tuning struct {
 	// BytesPerSecond limits how fast the node reads versions for a backup.
 	BytesPerSecond int64
 	// PageBytes is the size of the keys and values in a piece of a base, and in a command of a restore.
-	// A file of a base has filePageCount pieces, and a run has runFileCount files.
+	// A file of a base has filePageCount pieces, and a run has at most runFileCount files.
 	PageBytes int
 	// LedgerInterval separates the rounds of the ledger, and CheckpointInterval is the number of segments between checkpoints.
 	LedgerInterval     time.Duration
@@ -120,10 +120,10 @@ type Service struct {
 	// sharedSource is the last result of loadSharedSource, or nil. sourceUseCount counts those calls.
 	sharedSource   *source
 	sourceUseCount uint64
-	// workCount is the number of work requests in progress, and nextReadTime the monotonic time from which they may read a page.
-	workCount    int
-	nextReadTime time.Duration
-	stats        Stats
+	// workCount is the number of work requests in progress.
+	workCount int
+	pacer     basePacer
+	stats     Stats
 	// uploads has the keys and the lowest timestamp of each file that the node is writing.
 	uploads []*watermark.Span
 }
@@ -232,6 +232,7 @@ func updateSetting[Value any, Pointer rpc.MessagePointer[Value]](task *task, nam
 // driveCluster runs on every node while there is work, and does it while the node leads the directory.
 func (task *task) driveCluster() {
 	for task.IsRestoring() || task.attachment != nil {
+		task.observeDirectoryTerm()
 		switch {
 		case !task.Directory.IsLeader() || !task.Clock.HasReference():
 		case task.IsRestoring():

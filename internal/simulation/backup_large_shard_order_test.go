@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestLastKeysOfALargeShardGetABaseWhileTheDirectoryLeaderChanges(t *testing.T) {
@@ -27,7 +24,5 @@ func TestLastKeysOfALargeShardGetABaseWhileTheDirectoryLeaderChanges(t *testing.
 	source.rotateDirectoryLeader(10, 5*time.Second)
 	lastKey := formatNumberedKey(rowCount-1, "row")
 	require.True(t, source.hasBaseAfter(formatNumberedKey(0, "row"), 0))
-	assert.True(knownbug.ExpectFailure(t, "leader-changes-starve-shard-suffix"), source.hasBaseAfter(lastKey, 0))
-	source.runFor(15 * time.Second)
-	require.True(t, source.hasBaseAfter(lastKey, 0), "the last key has no base after 15 s without a leader change")
+	require.True(t, source.hasBaseAfter(lastKey, 0))
 }

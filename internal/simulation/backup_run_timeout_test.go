@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // hasBaseOfSlowShard schedules backups of one shard with rowCount rows, each of which takes 0.5 s, under a WorkTimeout of 10 s.
@@ -29,5 +26,5 @@ func hasBaseOfSlowShard(t *testing.T, rowCount int) bool {
 func TestBaseFinishesWhenARunOutlastsTheWorkTimeout(t *testing.T) {
 	t.Parallel()
 	require.True(t, hasBaseOfSlowShard(t, 15))
-	assert.True(knownbug.ExpectFailure(t, "slow-run-never-published"), hasBaseOfSlowShard(t, 25))
+	require.True(t, hasBaseOfSlowShard(t, 25))
 }
