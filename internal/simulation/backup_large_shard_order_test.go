@@ -9,7 +9,7 @@ import (
 
 func TestLastKeysOfALargeShardGetABaseWhileTheDirectoryLeaderChanges(t *testing.T) {
 	t.Parallel()
-	const rowCount = 500 // A run has 256 pages of one row each.
+	const rowCount = 500 // A run has up to 256 pages of one row each.
 	source := startConfiguredBackupCluster(t, func(parameters *parameters) {
 		parameters.historyDuration, parameters.erasureDeadline = time.Minute, 67*time.Second
 	})

@@ -1,16 +1,28 @@
-# At a low `--backup-rate`, a shard never gets a base
+# At a low `--backup-rate`, a shard never got a base
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the order of bases. Release 0.11.0 has it too.
 
 **How it showed:** On a saturated machine, the base of a shard of 165 MiB at 1 MiB/s timed out after 600 s, was deleted and began again, in two of two runs. `status` warned that the backups were delayed.
-Later attempts ran only in the simulation.
 
-**Cause:** A run ends only after 256 MiB, but its call has a timeout of 10 minutes. By reading, a node's four runs share its rate, so that happens below 1.7 MiB/s, or 6.8 MiB/s on a saturated node.
+**Cause:** A run ended only after 256 MiB, but it is discarded if its call times out after 10 minutes, or if the directory's leader changes.
+A discarded run also continued to reserve the node's rate, ahead of its replacement.
 
-**Fix:** None was tried. A run could also end after a time, which would lessen the work that a change of leader discards too.
+**Fix:** The invariant is that each key gets a base in a time that is proportional to the data divided by the rate, if a leader lasts long enough to plan, and to publish one file.
 
-**Test:** The expected failure `TestBaseFinishesWhenARunOutlastsTheWorkTimeout` in `internal/simulation`.
+- A run also ends after as long as the directory's term had lasted at its start: at least 2 s, and at most half of the call's timeout. The writing node observes the term, so no message changes.
+- Runs wait for the rate in a queue, without a reservation. One ends when its leader is deposed, or when it has no page after half of the timeout, and then has used none of the rate.
 
-**Cost:** None.
+A fixed limit was rejected by calculation. One of 5 minutes fails under leader changes, and one of 10 s makes 100 times as many runs at 1 MiB/s.
+
+The invariant's test found a sibling. A new leader did not renew the hold of a base without a schedule, which then started again after each expiry. It now does, once it has finished a run.
+
+**What is left, by reading:** A failed append to the ledger also discards the runs in progress, but does not shorten the next ones.
+Below about 60 KiB/s on a saturated node, a run can wait 5 minutes for its first page, and `status` then names the rate. Below about 10 KiB/s, those errors can keep the hold of a base without a schedule from being renewed.
+
+**Tests:** `TestEveryKeyGetsABaseInBoundedTime`, whose nine cases all fail without the fix, `TestBaseFinishesWhenARunOutlastsTheWorkTimeout` and
+`TestUnscheduledBaseFinishesWhileTheDirectoryLeaderChanges` in `internal/simulation`. `TestStableLeaderGetsLongRunsWithinTheRate` limits the number of runs.
+
+**Cost:** More runs in the catalog. After a leader change, a restart or a new schedule, their durations double from 2 s to 5 minutes, which adds up to eight for each of a node's four requests.
+A node below 3.4 MiB/s writes runs of less than 256 MiB. No format changes. A node of 0.12.0 still writes whole runs until it is upgraded.
