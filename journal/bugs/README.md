@@ -712,8 +712,8 @@
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | fixed |
 | [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |
 | [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | fixed |
-| [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
-| [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |
+| [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | fixed |
+| [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | fixed |
 | [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |
 | [The console kept listing an undone purge as overdue](console-lists-undone-purge-overdue.md) | fixed |
 | [After a lossy recovery, the import of a predecessor's export dropped rows that no deletion covered](predecessor-export-loses-rows.md) | fixed |
