@@ -14,7 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/version"
 )
 
-// idleRoundCount is the number of ledger intervals after which a segment is written only to advance ledger_timestamp.
+// idleRoundCount is the number of ledger intervals after which a segment is written although nothing needs it.
 // It also separates the readings of the coverage, and the passes of the expiry.
 const idleRoundCount = 5
 
@@ -110,8 +110,8 @@ func (writer *ledgerWriter) runRound() error {
 	isIdle := hasOnlySummary(segment) && listing == nil && !isSyncing &&
 		proto.Equal(previous.Schedule, segment.Summary.Schedule) && !writer.collector.needsLedgerTimestamp()
 	now, idleDuration := writer.Loop.GetMonotonicTime(), idleRoundCount*writer.Tuning.LedgerInterval
-	// The segment that follows a slow call has the survey from before it.
-	isOutdated := segment.Summary.LedgerTimestamp >= previous.LedgerTimestamp+uint64(idleDuration)
+	// Change files need a ledger within repository.MaxLag. Only an append reveals a fault, and a skipped one leaves less time for the handover.
+	isOutdated := segment.Summary.Schedule.GetEverySeconds() > 0 && segment.Summary.LedgerTimestamp > previous.LedgerTimestamp
 	if !isIdle || !writer.hasAppended || isOutdated || now-writer.appendTime >= idleDuration {
 		if err := writer.reserveAppend(segment.Summary); err != nil {
 			writer.hasFailed = true

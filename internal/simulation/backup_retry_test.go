@@ -94,8 +94,20 @@ func TestLedgerCatchesUpAfterASlowCall(t *testing.T) {
 	}
 }
 
+// The successor's first two calls stand for 7 s each.
+func TestHandoverLeavesTheLedgerTimeForTwoSlowCalls(t *testing.T) {
+	require.Less(t, measureLedgerLagOfHandover(t, 350*time.Millisecond), maxBackupLag)
+}
+
 // The successor's first two calls stand for 9 s each.
 func TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover(t *testing.T) {
+	highestLag := measureLedgerLagOfHandover(t, 450*time.Millisecond)
+	assert.Less(knownbug.ExpectFailure(t, "slow-calls-delay-ledger"), highestLag, maxBackupLag)
+}
+
+// measureLedgerLagOfHandover refuses the writer's segments, and returns the highest lag if the successor's first two calls take latency.
+func measureLedgerLagOfHandover(t *testing.T, latency time.Duration) (highestLag time.Duration) {
+	const stepDuration = 50 * time.Millisecond
 	source := startScheduledSource(t, time.Minute, 0, 0)
 	stores := source.restartWithSeparateStores()
 	leader := source.findLeadingMachine(identity.DirectoryShardID)
@@ -103,15 +115,14 @@ func TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover(t *testing.T) {
 	source.runFor(time.Second)
 	stores[leader].refusesWrite = func(name string) bool { return strings.Contains(name, "segments/") }
 	require.True(t, source.runUntil(func() bool { return !leader.node.Liveness.CanLead(leader.id) }, time.Second))
-	setBackupLatency(450*time.Millisecond, source.machines...)
-	var highestLag time.Duration
+	setBackupLatency(latency, source.machines...)
 	for index := range 40 {
-		if index == 17 {
+		if index == int(2*latency/stepDuration)-1 {
 			setBackupLatency(time.Millisecond, source.machines...)
 		}
-		source.runFor(50 * time.Millisecond)
+		source.runFor(stepDuration)
 		highestLag = max(highestLag, source.getLedgerLag())
 	}
 	require.Less(t, source.getLedgerLag(), maxBackupLag)
-	assert.Less(knownbug.ExpectFailure(t, "slow-calls-delay-ledger"), highestLag, maxBackupLag)
+	return highestLag
 }

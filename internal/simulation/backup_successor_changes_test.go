@@ -90,7 +90,10 @@ func TestChangeFilesCoverTwoSuccessorsThatHaveNoBase(t *testing.T) {
 			source := startLongHistorySource(t)
 			source.failSuccessorFiles(failingDirectories...)
 			source.putKeys(1, 9)
-			source.giveUp(func() { source.waitForCoverage(source.putKeys(4, 8)) }, source.machines[:2], source.machines[2:])
+			source.giveUp(func() {
+				source.waitForCoverage(source.putKeys(4, 8))
+				source.waitForLedger() // No change file continues a log that is newer than the ledger, if the directory is older.
+			}, source.machines[:2], source.machines[2:])
 			source.putKeys(2, 9)
 			source.runFor(maxBackupLag)
 			source.putKeys(5)

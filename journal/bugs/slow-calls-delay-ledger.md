@@ -2,20 +2,32 @@
 
 State: partly fixed
 
-**Found by:** a model developer, who ran `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused/segments` on other seeds. It was not run on real processes.
+**Found by:** a model developer, who ran `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused/segments` on other seeds. Another reproduced it on real processes.
 
-**How it showed:** The repository refuses the segments of the directory's leader, and one call in a hundred takes up to 10 s. On about one seed in a hundred, `ledger_timestamp` was over 30 s old.
+**How it showed:** The repository refuses the segments of the directory's leader, and is slow for its successor. `ledger_timestamp` then gets over 30 s old.
 If the cluster is lost then, the default restore can be refused, and one with `--allow-stale` lacks the purges of that time.
+
+| Three processes | Time without a segment, before | After |
+|---|---|---|
+| Each call takes 0.4 s, and 80 segments follow the checkpoint | Over 38 s; the restore was refused (1 run) | 14.5 s (1 run) |
+| Six reads in sequence take 3.5 s each | 32.9 s (2 runs) | 27.0 s (1 run) |
 
 | Cause | Fix |
 |---|---|
+| The new writer read the segments since the checkpoint, up to 128, one after another. An ordinary latency sufficed, and each read could be the slow one. The simulation hid that, because it delays a whole load once. | It reads those through `head` concurrently. |
+| An idle writer appended every 10 s. Only an append reveals the fault, so a third of the bound had passed before the handover began. | Under a schedule, each round that advances `ledger_timestamp` appends. That replaces an earlier fix, which appended after a slow call. |
 | A failed append was repeated once. If a peer's probe had finished first, that repetition preceded the node's own probe and proved no fault. The next one waited for a load of the ledger. | The append is repeated after each of the two probes. |
-| The segment after a slow call has the survey from before it, and 10 s without a segment followed. One call of 10 s left the ledger over 20 s behind. | A round appends if that advances `ledger_timestamp` by 10 s. |
 
-**What is left:** The idle period and the handover take about 18 s. The old and the new writer make their calls in sequence, so one or two calls of 8 to 10 s then exceed the bound.
-The test still fails so on 4 of 300 seeds, which is no measurable gain over the 1 of 89 before. No fix was tried for that. A shorter idle period would leave room for one slow call, at the cost of more segments.
-No bound holds for every latency of the repository.
+**What is left:** On real processes the new writer starts about 6 s after the last segment, whose survey is 2 s older. That leaves 22 s for its calls: 11 in sequence, and one more for each further 16 segments.
+No bound holds for every latency of the repository, because an append must follow a load.
+In the simulation, whose consensus is 20 times slower relative to the intervals, two calls of 9 s still give 31 s instead of 37 s.
 
-**Test:** `TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger` and `TestLedgerCatchesUpAfterASlowCall` in `internal/simulation`. `TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover` is expected to fail.
+Two further steps were not built. A handover without the 3 s wait would restrict a node for a minute after two failed requests. A second survey in each round would gain 2 s, and double the messages to all shards.
 
-**Cost:** One more attempt of a failed append, and one more segment after a slow call. After a failed repetition, the writer also waits until 4 s after the first failure before it loads the ledger again.
+**Test:** `TestLoadReadsTheSegmentsThroughTheHeadConcurrently` in `internal/backup/repository`. `TestHandoverLeavesTheLedgerTimeForTwoSlowCalls`, `TestRefusedSegmentCausesAHandoverWithoutLoadingTheLedger`
+and `TestLedgerCatchesUpAfterASlowCall` in `internal/simulation`. `TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover` is expected to fail.
+
+**Cost:** Under a schedule, an idle cluster appends every 2 s instead of every 8 to 10 s, as one with frequent purges did already. Each append is four requests and two writes of the directory, and checkpoints follow sooner.
+A recovery from disks that were rolled back by a few seconds more often finds its directory older than the ledger, so that a span waits for its new base.
+`TestChangeFilesCoverTwoSuccessorsThatHaveNoBase` met that case on 9 of 40 seeds instead of 1, and now waits for the ledger first.
+A failed append has one more attempt. After a failed repetition, the writer waits until 4 s after the first failure before it loads the ledger again.

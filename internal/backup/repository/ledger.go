@@ -24,6 +24,9 @@ const maxUnfiledBytes = 4 << 20
 // A reader opens each that follows the checkpoint, but several at once.
 const segmentFileCount = 8
 
+// maxSegmentBatchCount limits the segments that a reader holds before it applies them.
+const maxSegmentBatchCount = 128
+
 // ErrConflict matches the error of a call during which another writer has changed the ledger.
 var ErrConflict = errors.New("another writer has changed the ledger")
 
@@ -112,18 +115,25 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 }
 
 // readSegmentsThrough applies the next segments until one above minSequence is missing, and passes each to visit.
+// It reads those through minSequence concurrently, because the ledger does not advance while a new writer loads it.
 func (ledger *Ledger) readSegmentsThrough(minSequence uint64, visit func(*backuppb.Segment)) error {
 	for {
-		segment := new(backuppb.Segment)
-		err := ledger.readMessage(path.Join(segmentDirectory, formatSequence(ledger.State.Sequence+1)), segment)
-		if errors.Is(err, fs.ErrNotExist) && ledger.State.Sequence >= minSequence {
+		first := ledger.State.Sequence + 1
+		segments := make([]*backuppb.Segment, min(max(minSequence, first)-first+1, maxSegmentBatchCount))
+		err := objectstore.RunAll(ledger.store, len(segments), func(index int) error {
+			segments[index] = new(backuppb.Segment)
+			return ledger.readMessage(path.Join(segmentDirectory, formatSequence(first+uint64(index))), segments[index])
+		})
+		if errors.Is(err, fs.ErrNotExist) && first > minSequence {
 			ledger.repairHighestTimestamp()
 			return nil
 		} else if err != nil {
 			return err
 		}
-		ledger.applySegment(segment)
-		visit(segment)
+		for _, segment := range segments {
+			ledger.applySegment(segment)
+			visit(segment)
+		}
 	}
 }
 
