@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -15,17 +16,34 @@ type backupWait struct {
 	duration time.Duration
 	// nextSweepNumber follows the last sweep that has found the shard waiting, or is zero.
 	nextSweepNumber uint64
-	// availableTimestamp is the shard's last timestamp before any outage that has made the erasure of its oldest versions late.
-	availableTimestamp hlc.Timestamp
+	// availableRanges has the timestamps at which the shard may have deleted a version, in ascending order.
+	// It omits only outages, from the first that has made the erasure of the oldest versions late.
+	availableRanges []timestampRange
+}
+
+type timestampRange struct{ first, last hlc.Timestamp }
+
+// recordTimestamp adds the shard's highest timestamp to availableRanges. isTimely says that the oldest deadline can still be met at that time.
+func (wait *backupWait) recordTimestamp(highest hlc.Timestamp, isTimely bool) {
+	switch lastIndex := len(wait.availableRanges) - 1; {
+	case isTimely:
+		wait.availableRanges = append(wait.availableRanges[:0], timestampRange{0, highest})
+	case lastIndex < 0: // An earlier process may have been waiting.
+		wait.availableRanges = []timestampRange{{highest.Add(-maxBackupWait), highest}}
+	case highest <= wait.availableRanges[lastIndex].last.Add(minErasureReserve) || wait.duration >= maxBackupWait:
+		wait.availableRanges[lastIndex].last = highest
+	default:
+		wait.availableRanges = append(wait.availableRanges, timestampRange{highest, highest})
+	}
 }
 
 func (scheduler *Scheduler) measureBackupWait(local Shard, gcTime hlc.Timestamp) {
 	wait, state := &local.backupWait, local.Replica.GetState()
-	if scheduler.Erasure.canMeetDeadline(max(state.GCThreshold, state.RequestedGCThreshold), state.HighestTimestamp) {
-		wait.availableTimestamp = state.HighestTimestamp
-	}
+	progress := scheduler.getBackupProgress(local)
+	oldest := max(state.GCThreshold, state.RequestedGCThreshold, min(progress, state.HighestTimestamp))
+	wait.recordTimestamp(state.HighestTimestamp, scheduler.Erasure.canMeetDeadline(oldest, state.HighestTimestamp))
 	switch {
-	case scheduler.getBackupProgress(local) >= gcTime.Add(-scheduler.getShardHistory(local)):
+	case progress >= gcTime.Add(-scheduler.getShardHistory(local)):
 		wait.duration, wait.nextSweepNumber = 0, 0
 	case local.Replica.HasLeader():
 		if wait.nextSweepNumber == local.previousSweepNumber+1 {
@@ -44,9 +62,11 @@ func (scheduler *Scheduler) limitThresholdByBackups(local Shard, threshold hlc.T
 	if threshold <= kept || state.GCThreshold == 0 {
 		return threshold
 	}
-	timeout := scheduler.Erasure.getMaxBackupWait(kept, local.backupWait.availableTimestamp, scheduler.Clock.GetPhysicalTime().Add(-elapsed))
+	now := scheduler.Clock.GetPhysicalTime()
+	timeout := scheduler.Erasure.getMaxBackupWait(kept, threshold, local.backupWait.availableRanges, now.Add(-elapsed))
 	if progress < current { // The changes are lost already, unless the node has yet to read the progress after an outage.
-		timeout = min(timeout, time.Duration(threshold-current)/4)
+		historyStart := max(threshold, now.Add(-scheduler.getShardHistory(local))) // A new process's first thresholds omit the outage.
+		timeout = min(timeout, time.Duration(historyStart-current)/4)
 	}
 	if elapsed < timeout {
 		return kept
@@ -62,15 +82,19 @@ func (scheduler *Scheduler) getBackupProgress(local Shard) hlc.Timestamp {
 	return scheduler.steps.getBackupProgress(local.Replica.GetState().Descriptor.GetKeySpan())
 }
 
-// getMaxBackupWait returns for how long from startTime a GC threshold may stay at threshold. That is at most the history, so it delays
-// no version that is deleted after startTime. Of the time until the deadline of the earlier ones it takes a quarter, like getMaxGCLag,
-// unless an outage has left too little to meet the deadline of any version that was deleted through availableTimestamp.
-func (schedule *ErasureSchedule) getMaxBackupWait(threshold, availableTimestamp, startTime hlc.Timestamp) time.Duration {
-	limit := min(maxBackupWait, schedule.GetHistory())
-	if !schedule.canMeetDeadline(max(threshold, availableTimestamp), startTime) {
-		return limit
+// getMaxBackupWait returns for how long from startTime a GC threshold may stay at kept instead of threshold. That is at most the history,
+// so it delays no version that is deleted after startTime. Of the time until the first deadline of the delayed ones it takes a quarter,
+// like getMaxGCLag. It ignores those of availableRanges in which an outage has left too little time to meet any deadline.
+func (schedule *ErasureSchedule) getMaxBackupWait(kept, threshold hlc.Timestamp, availableRanges []timestampRange, startTime hlc.Timestamp) time.Duration {
+	limit, oldest := min(maxBackupWait, schedule.GetHistory()), kept
+	if !schedule.canMeetDeadline(kept, startTime) {
+		index := slices.IndexFunc(availableRanges, func(available timestampRange) bool { return schedule.canMeetDeadline(available.last, startTime) })
+		if index < 0 || availableRanges[index].first > threshold {
+			return limit
+		}
+		oldest = max(kept, availableRanges[index].first)
 	}
-	return min(limit, max(time.Duration(schedule.getDeadline(threshold))-time.Duration(startTime), schedule.getMinErasureTime())/4)
+	return min(limit, max(time.Duration(schedule.getDeadline(oldest))-time.Duration(startTime), schedule.getMinErasureTime())/4)
 }
 
 // canMeetDeadline reports whether an erasure that begins at startTime is in time for a version that was deleted at deleteTimestamp.
