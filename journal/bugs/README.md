@@ -681,7 +681,7 @@
 | [A take-over fenced a writer that had returned during its question](take-over-fences-returned-writer.md) | fixed |
 | [In TypeScript and asyncio, `getTimestamp` overtakes the start of an earlier feed](timestamp-overtakes-feed-start.md) | fixed |
 | [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
-| [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | partly fixed |
+| [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | fixed |
 | [The erasure of a person missed the versions of a shard with older history](erasure-misses-rows-of-lagging-shard.md) | fixed |
 | [The erasure of a person missed versions if a node that is cut off listed the shards](erasure-uses-stale-shards.md) | fixed |
 | [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
