@@ -681,7 +681,7 @@
 | [A take-over fenced a writer that had returned during its question](take-over-fences-returned-writer.md) | fixed |
 | [In TypeScript and asyncio, `getTimestamp` overtakes the start of an earlier feed](timestamp-overtakes-feed-start.md) | fixed |
 | [An undo marked its purge although the backup repository was unreachable](undo-marks-purge-in-repository-outage.md) | fixed |
-| [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | partly fixed |
+| [The wait for change files made an erasure late that an outage had left in time](backup-wait-misses-erasure-deadline.md) | fixed |
 | [The erasure of a person missed the versions of a shard with older history](erasure-misses-rows-of-lagging-shard.md) | fixed |
 | [The erasure of a person missed versions if a node that is cut off listed the shards](erasure-uses-stale-shards.md) | fixed |
 | [A recovery gives up intact purges after a power loss and a merge with an idle shard](idle-merge-gives-up-purges.md) | open |
@@ -704,16 +704,16 @@
 | [A purge of 1,200 or more shards stalls every tenant](large-purge-stalls-cluster.md) | fixed |
 | [A feed of small rows that resumes 3 s behind waits for stalled catch-ups](late-feed-waits-for-stalled-catch-ups.md) | partly fixed |
 | [With a short `--every`, changes of the directory's leader kept the last keys from getting a base](leader-changes-starve-last-keys.md) | fixed |
-| [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | open |
+| [A live undo exits with "not applied" if a later page finds no repository](live-undo-exits-invalid.md) | fixed |
 | [A merge after a power loss keeps a successor from continuing the backups](merged-gap-stops-successor-backups.md) | fixed |
-| [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | open |
-| [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | open |
+| [With `--allow-missing`, the undo of a later purge in the missing span succeeds without a row](missing-span-accepts-later-undo.md) | fixed |
+| [After many purges, restarts on a full disk still exhaust the ballast](purges-and-restarts-exhaust-ballast.md) | fixed |
 | [An undo marked purges that its holds did not keep, and its rerun exited with 0 without their rows](undo-marks-unheld-purges.md) | fixed |
 | [A merge before `upgrade finalize` breaks intact backups](unlogged-gap-breaks-backup.md) | fixed |
 | [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |
-| [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | open |
-| [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | open |
-| [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | open |
+| [One node below its disk reserve keeps a purged shard bound on every node](full-disk-keeps-purged-bound.md) | fixed |
+| [Changes of the directory's leader keep the last keys of a large shard from getting a base](leader-changes-starve-shard-suffix.md) | fixed |
+| [At a low `--backup-rate`, a shard never gets a base](slow-run-never-published.md) | fixed |
 | [A closing gRPC connection read on without a slot](closing-connection-reads-unmetered.md) | fixed |
 | [The console kept listing an undone purge as overdue](console-lists-undone-purge-overdue.md) | fixed |
 | [After a lossy recovery, the import of a predecessor's export dropped rows that no deletion covered](predecessor-export-loses-rows.md) | fixed |
@@ -721,3 +721,6 @@
 | [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |
 | [The `recover` of an earlier release founded a successor that reported a lost purge as `erased`](old-recover-command-reports-lost-purge-erased.md) | fixed |
 | [A restore logged a shard's rows on its neighbor's replicas, where their purge did not wait for them](restore-logs-rows-in-neighbor-shard.md) | fixed |
+| [`backup create` and `backup restore` never ended after a `recover`](backup-command-hangs-after-recover.md) | fixed |
+| [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
+| [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
