@@ -724,3 +724,4 @@
 | [`backup create` and `backup restore` never ended after a `recover`](backup-command-hangs-after-recover.md) | fixed |
 | [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
 | [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
+| [Under a hold, a restart returns erased purges of other spans to `committed`](restart-reverts-erased-receipts.md) | fixed |
