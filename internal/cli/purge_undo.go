@@ -14,7 +14,6 @@ import (
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/security"
 )
 
 func newPurgeUndoCommand(app *app) *cobra.Command {
@@ -93,32 +92,12 @@ func (app *app) undoPurge(ctx context.Context, reference string, isDryRun, isCon
 	if err != nil {
 		return err
 	}
-	isUnrestricted, err := app.isUnrestricted(ctx)
-	if err != nil {
-		return err
-	}
-	progress, err := undo.Run(ctx, isUnrestricted)
+	progress, err := undo.Run(ctx)
 	if err != nil {
 		return err
 	}
 	lostError := app.reportLostPurges(reference, undo.LostPurges)
 	return cmp.Or(app.printLoadResult(progress, 0), lostError)
-}
-
-// isUnrestricted reports whether the user has every permission. Only such a user may list the roles.
-func (app *app) isUnrestricted(ctx context.Context) (bool, error) {
-	if app.certsDirectory == "" || security.IsReserved(app.user) {
-		return true, nil
-	}
-	connection, err := app.connect()
-	if err != nil {
-		return false, err
-	}
-	_, err = callFleet(ctx, app, pb.NewRolesClient(connection).ListRoles, &pb.ListRolesRequest{})
-	if getExitCode(err) == exitPermissionDenied {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // reportLostPurges lists the purges that an undo has omitted. It fails if one is undone, since its load may have been interrupted.
@@ -138,8 +117,7 @@ func (app *app) reportLostPurges(reference string, purges []*pb.Purge) error {
 		return nil
 	}
 	return newExitError(exitInvalidInput, "these undone purges have left the history: %s; the other rows are done. Unless an earlier undo "+
-		"has loaded their rows, repeat the command with read-held while a hold keeps them, or load a backup with 'tidemark import --undo %s'",
-		importer.FormatIDs(undoneIDs), reference)
+		"has loaded their rows, load a backup with 'tidemark import --undo %s'", importer.FormatIDs(undoneIDs), reference)
 }
 
 // describeUndo returns the text and the JSON form of undo, whose reference names receiptCount purges.
@@ -172,9 +150,7 @@ func (app *app) holdHistory(ctx context.Context, span keyspan.Span, timestamp cl
 	hold, err := app.keepHold(ctx, request)
 	switch {
 	case getExitCode(err) == exitPermissionDenied: // The user may lack the keys between the purge's spans, or the right to delay erasure for so long.
-		if timestamp != 0 { // Narrower holds follow the one without a timestamp.
-			app.printProgress("The undo has no hold, so a rerun depends on the history: %v", err)
-		}
+		app.printProgress("The undo has no hold, and fails if its rows leave the history: %v", err)
 	case pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
 		return 0, nil, exitError{fmt.Errorf("create the undo's hold: %w: %w", client.ErrBelowGCThreshold, err), exitInvalidInput}
 	case err != nil:

@@ -19,7 +19,6 @@ import (
 // policyUndo has the rows of two shards under "a/" that a policy has removed, in an export and in a backup. The user "app" may undo that.
 type policyUndo struct {
 	undoSetup
-	source secureCluster
 	// target gets the rows.
 	target       commandRunner
 	command      string
@@ -30,11 +29,10 @@ type policyUndo struct {
 
 func startPolicyUndo(t *testing.T, command string) *policyUndo {
 	undo := &policyUndo{command: command, lastValue: rand.Text()}
-	undo.source = startSecureClusterWithOptions(t, local.Options{NodeCount: 1, SplitKeys: [][]byte{[]byte("a/m/")}})
-	undo.commandRunner, undo.target = undo.source.commandRunner, undo.source.commandRunner
-	undo.directory = filepath.Join(t.TempDir(), "repository")
+	undo.commandRunner = startSecureClusterWithOptions(t, local.Options{NodeCount: 1, SplitKeys: [][]byte{[]byte("a/m/")}}).commandRunner
+	undo.directory, undo.target = filepath.Join(t.TempDir(), "repository"), undo.commandRunner
 	undo.url = "file://" + undo.directory
-	undo.exportRows("a/", 600) // Under a rate limit, the scan of that many rows waits.
+	undo.exportRows("a/", 600) // Under a rate limit, the load of that many rows waits.
 	undo.exportRows("a/m/", 600)
 	undo.putRow("a/m/last", undo.lastValue)
 	undo.exportPath, undo.expectedRows = undo.exportPrefix("a/"), undo.readRows("scan", "--prefix", "a/")
@@ -119,17 +117,13 @@ func (undo *policyUndo) failLedger() commandResult {
 	return undo.runAsTenant(undo.unmountRepository)
 }
 
-// Only an administrator's undo reads after its marks, which a rate limit delays.
 func (undo *policyUndo) failLoad() commandResult {
-	undo.requireExit(exitSuccess, "role", "assign", "admin", "app")
-	undo.requireExit(exitSuccess, "role", "wait")
 	results := make(chan commandResult, 1)
 	go func() {
 		results <- undo.runAsTenant(func() { undo.requireExit(exitSuccess, "limit", "set", "--prefix", "a/", "--rows-per-second", "1") })
 	}()
 	undo.waitUntil(func() bool { return len(results) > 0 || len(undo.listUndoneIDs()) == len(undo.listPurgeRecords("a/")) })
 	undo.revokeWrite("--prefix", "a/")
-	undo.requireExit(exitSuccess, "role", "unassign", "admin", "app")
 	undo.requireExit(exitSuccess, "limit", "remove", "--prefix", "a/")
 	return <-results
 }
@@ -158,7 +152,7 @@ func TestFailedUndoKeepsItsHoldsAndNamesItsMarks(t *testing.T) {
 		{"first mark", []string{"purge", "import", "backup"}, (*policyUndo).failFirstMark, false, false},
 		{"later mark", []string{"purge", "import"}, (*policyUndo).failLaterMark, false, true}, // A restore has one request for all marks.
 		{"ledger", []string{"purge", "import", "backup"}, (*policyUndo).failLedger, false, false},
-		{"load", []string{"purge"}, (*policyUndo).failLoad, false, true},
+		{"load", []string{"purge", "import"}, (*policyUndo).failLoad, false, true},
 		{"last file", []string{"import", "backup", drill, takeOver}, (*policyUndo).failLastFile, false, true},
 	} {
 		for _, command := range test.commands {

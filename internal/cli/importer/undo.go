@@ -27,10 +27,6 @@ type Undo struct {
 	RowCount, SealedCount uint64
 	// LostPurges have left the history, and are no longer in Target.
 	LostPurges []*pb.Purge
-	// spool is nil if the loads read the rows from the cluster.
-	spool *rowSpool
-	// deniedIDs are those of LostPurges whose rows the undo holds, but was denied.
-	deniedIDs []string
 }
 
 // undoStep reads the rows of one purge.
@@ -83,20 +79,14 @@ func (undo *Undo) readPurgesThrough(ctx context.Context, timestamp client.Timest
 	return rowCount, sealedCount, nil
 }
 
-// dropIfLost moves purge to LostPurges if err says that it has left the history, and the target has another purge.
+// dropIfLost moves purge to LostPurges if err is ErrBelowGCThreshold and the target has another purge.
 func (undo *Undo) dropIfLost(purge *pb.Purge, err error) (isDropped bool) {
-	if !errors.Is(err, client.ErrBelowGCThreshold) && !isHeldReadDenied(err) || len(undo.Target.Purges) == 1 {
+	if !errors.Is(err, client.ErrBelowGCThreshold) || len(undo.Target.Purges) == 1 {
 		return false
 	}
 	undo.LostPurges = append(undo.LostPurges, purge)
 	undo.Target.Purges = slices.DeleteFunc(undo.Target.Purges, func(other *pb.Purge) bool { return other == purge })
 	return true
-}
-
-// isHeldReadDenied reports whether err refuses a read before the history to a user without read-held. No other denial has a timestamp.
-func isHeldReadDenied(err error) bool {
-	failure, isFailure := errors.AsType[*client.Error](err)
-	return isFailure && failure.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && failure.Timestamp != 0
 }
 
 func (undo *Undo) isLost(purge *pb.Purge) bool {
@@ -128,21 +118,14 @@ func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarge
 }
 
 // Run holds the rows, stops the target's policy, marks the receipts undone, and loads the rows. It exempts every purge that
-// is already undone. Unless isUnrestricted is set, it copies the rows before the marks: a user with restricted permissions may
-// get no hold, and needs read-held for the rows under one, which no call can check while they are within the history.
-func (undo *Undo) Run(ctx context.Context, isUnrestricted bool) (_ Progress, err error) {
+// is already undone.
+func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
 	importer, target := undo.importer, undo.Target
 	defer func() { err = importer.Changes.Finish(err) }()
 	if err := importer.repeatLastCheck(ctx, target); err != nil {
 		return Progress{}, err
 	}
-	if !isUnrestricted {
-		if undo.spool, err = createSpool(); err != nil {
-			return Progress{}, err
-		}
-		defer func() { _ = undo.spool.file.Close() }()
-	}
-	if err := undo.keepRows(ctx, slices.Clone(target.Purges)); err != nil {
+	if err := undo.holdPurges(ctx, slices.Clone(target.Purges)); err != nil {
 		return Progress{}, err
 	}
 	isPlanned := map[string]bool{}
@@ -151,7 +134,7 @@ func (undo *Undo) Run(ctx context.Context, isUnrestricted bool) (_ Progress, err
 	}
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
 	if err == nil { // The policy may have purged since the plan, outside the holds.
-		err = undo.keepRows(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
+		err = undo.holdPurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
 	}
 	if err != nil {
 		return Progress{}, err
@@ -160,28 +143,7 @@ func (undo *Undo) Run(ctx context.Context, isUnrestricted bool) (_ Progress, err
 	if err != nil {
 		return Progress{}, err
 	}
-	progress, err := undo.loadRows(ctx, undoneIDs)
-	if err == nil && len(undo.deniedIDs) > 0 {
-		err = fmt.Errorf("these purges have left the history during the undo, so a user with read-held must load their rows within an hour: %s; "+
-			"the other rows are done", FormatIDs(undo.deniedIDs))
-	}
-	return progress, err
-}
-
-// keepRows makes the rows of each of purges, which are oldest first, available to loadRows, or drops that purge from the target.
-func (undo *Undo) keepRows(ctx context.Context, purges []*pb.Purge) error {
-	if err := undo.holdPurges(ctx, slices.Clone(purges)); err != nil || undo.spool == nil {
-		return err
-	}
-	for _, purge := range slices.DeleteFunc(purges, undo.isLost) {
-		err := undo.spool.saveRows(ctx, undo.newStep(purge))
-		if err != nil && !undo.dropIfLost(purge, err) {
-			return fmt.Errorf("read the rows of purge %s: %w", purge.Id, err)
-		} else if isHeldReadDenied(err) {
-			undo.deniedIDs = append(undo.deniedIDs, purge.Id)
-		}
-	}
-	return nil
+	return undo.loadRows(ctx, undoneIDs)
 }
 
 // loadRows takes the result of markTarget.
@@ -192,15 +154,9 @@ func (undo *Undo) loadRows(ctx context.Context, undoneIDs map[string][]string) (
 	for _, purge := range undo.Target.Purges {
 		step := undo.newStep(purge)
 		options := client.LoadOptions{AsOf: step.asOf, UndonePurgeIDs: undoneIDs[purge.Id]}
-		loadStream := func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
+		err := step.scanInParallel(ctx, false, func(ctx context.Context, rows iter.Seq2[client.Row, error]) error {
 			return shared.loadStream(ctx, rows, options, false)
-		}
-		var err error
-		if undo.spool != nil {
-			err = loadStream(ctx, undo.spool.readRows(purge.Id))
-		} else {
-			err = step.scanInParallel(ctx, false, loadStream)
-		}
+		})
 		if err != nil {
 			return shared.progress, fmt.Errorf("load the rows of purge %s: %w", purge.Id, err)
 		}
