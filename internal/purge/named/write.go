@@ -237,6 +237,9 @@ func (named *namedWrite) checkFirstRun() *pb.Error {
 	if _, isID := shardpb.ParsePurgeID(named.name); isID {
 		return pb.NewInvalidError("the purge name %q has the form of a purge ID, so a lookup would find another purge; add a prefix", named.name)
 	}
+	if _, isID := pb.ParsePolicyID(named.name); isID {
+		return pb.NewInvalidError("the purge name %q has the form of a policy ID, so an undo would take it for that policy; add a prefix", named.name)
+	}
 	// A released name keeps its row, so a run continues if the refusal of a concurrent one has freed the name.
 	if options := named.write.Purge; options.KeepsClaim && !options.ClaimsOnly && named.claimVersion == 0 {
 		return pb.NewInvalidError("purge.keeps_claim is set, but no run has claimed the name %q; send purge.claims_only first", named.name)
