@@ -149,8 +149,8 @@ func (app *app) holdHistory(ctx context.Context, span keyspan.Span, timestamp cl
 	}
 	hold, err := app.keepHold(ctx, request)
 	switch {
-	case getExitCode(err) == exitPermissionDenied: // The user may lack the keys between the purge's spans, or the right to delay erasure for so long.
-		app.printProgress("The undo has no hold, and fails if its rows leave the history: %v", err)
+	case getExitCode(err) == exitPermissionDenied:
+		return 0, nil, exitError{fmt.Errorf("%w: %w", importer.ErrHoldDenied, err), exitPermissionDenied}
 	case pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
 		return 0, nil, exitError{fmt.Errorf("create the undo's hold: %w: %w", client.ErrBelowGCThreshold, err), exitInvalidInput}
 	case err != nil:

@@ -9,18 +9,19 @@ and released its holds, so an administrator's rerun returned only 5 of 215 rows.
 
 **Cause:** A read below the history needs `read-held`, also under the undo's own hold, and nothing checks that before the marks. Any denial released the holds.
 
-**Fix:** Unless its user is an administrator, `purge undo` copies the rows to a temporary file before it marks their purges, and loads them from there. No call shows whether
-a user has `read-held`, so all other users do that. A purge whose read is denied as too old is omitted, and not marked. If that happens during the copy, the undo keeps its holds and exits with 4.
-From the first change on, [any failure keeps the holds](import-releases-hold.md). The first version of that began after the last mark, and another model tester lost 320 rows by a revocation between two marks.
+**Fix:** A denial [keeps the holds](interrupted-copy-releases-hold.md), as any other failure does, and [exits with 4](import-releases-hold.md) after a mark. An administrator's rerun within an hour then loads the rows.
+The first version began after the last mark, and another model tester lost 320 rows by a revocation between two marks.
 
-Rejected by reading: a margin before the end of the history depends on timing; requiring `read-held` refuses undos that work today; and reads under the undo's own hold would weaken `read-held`.
+**Failed attempt:** Every user but an administrator copied the rows to an encrypted temporary file before the marks, and omitted the purges whose reads were denied. A paused undo then returned
+320 of 320 rows. But the copy put a long step before the policy's stop and the marks, and a model tester found three regressions: [a failed copy released the holds](interrupted-copy-releases-hold.md),
+[the policy kept purging](policy-runs-during-copy.md), and [a denied purge kept out the rows of marked ones](denied-purge-hides-marked-rows.md). Two lost rows for good, so the copy was removed.
 
-**What is left:** The copy ends with the process. If the undo is killed or fails after its marks, and a marked purge then leaves the history, that user's rerun loads only the other purges, exits with 2 and names it.
-Its rows are lost unless a user with `read-held` repeats the command within an hour. Only an exception to `read-held` could change that.
+Rejected by reading: a margin before the end of the history depends on timing, and requiring `read-held` refuses undos that work today.
 
-**Test:** The four tests of `internal/cli/tenant_undo_test.go`. The exit code in `TestRerunOfATenantLoadsThePurgesThatItMayRead` is the expected failure. A rate limit now delays the copy,
-so the first test waits in an outage of the repository instead. On real processes, an undo that was paused after its first mark for longer than the history returned 320 of 320 rows, and 0 before.
-With 12 busy shards, no row of an undone purge is missing.
+**What is left:** The user's own undo still fails, as do its reruns, and the rows are lost if no user with `read-held` repeats it in time. Left to try: let an undo read
+the rows that its own marks name, which is an exception to `read-held`.
 
-**Cost:** Such an undo needs temporary space for its rows, and changes nothing without it. It loads them in one stream instead of up to eight, after it has read them all.
-After a failure, the holds delay erasure in their spans for up to an hour.
+**Test:** `TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks` in `internal/cli`. It requires the rows after the administrator's rerun, and the user's exit code is its expected failure.
+`TestUndoKeepsItsHoldIfAMarkIsDenied` has the revocation.
+
+**Cost:** After a denial or revocation during the marks or loads, the holds delay erasure in their spans for up to an hour.

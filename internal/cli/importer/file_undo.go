@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,17 @@ type pendingTarget struct {
 func (target pendingTarget) containsKey(key []byte) bool {
 	index := sort.Search(len(target.spans), func(index int) bool { return target.spans[index].EndsAfter(key) })
 	return index < len(target.spans) && target.spans[index].ContainsKey(key)
+}
+
+// coversRow reports whether the target can remove row in a load with options. A current policy can, whatever the row's origin.
+func (target pendingTarget) coversRow(row client.Row, options client.LoadOptions) bool {
+	if !target.containsKey(row.Key) {
+		return false
+	} else if options.FillsAbsentKeys && (row.Timestamp == 0 || row.Timestamp > options.AsOf) { // The row may precede any cutoff.
+		return true
+	}
+	row.Timestamp = min(cmp.Or(row.Timestamp, options.DefaultOrigin, options.AsOf), options.AsOf)
+	return len(target.policySpans) > 0 || slices.ContainsFunc(target.Purges, func(purge *pb.Purge) bool { return isRemoved(purge, row) })
 }
 
 // planFileUndo changes nothing. It drops the purges of targets that can remove no row of loads.
@@ -124,13 +136,12 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
 	var oldest *fileLoad
 	for _, load := range undo.loads {
 		for _, target := range undo.pending {
-			if len(target.Purges) == 0 {
-				continue
-			}
-			if held := GetHull(target.ListSpans()).Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
-				spans = append(spans, held)
-				if oldest == nil || load.options.AsOf < oldest.options.AsOf {
-					oldest = load
+			for _, span := range target.ListSpans() {
+				if held := span.Intersect(load.span); !held.IsEmpty() && !load.options.FillsAbsentKeys && !load.options.AllowsLostDeletes {
+					spans = append(spans, held)
+					if oldest == nil || load.options.AsOf < oldest.options.AsOf {
+						oldest = load
+					}
 				}
 			}
 		}
@@ -138,13 +149,12 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
 	if oldest == nil {
 		return nil
 	}
-	_, release, err := undo.HoldHistory(ctx, GetHull(spans), oldest.options.AsOf)
+	err := undo.holdPermittedSpans(ctx, keyspan.Merge(spans), oldest.options.AsOf)
 	if errors.Is(err, client.ErrBelowGCThreshold) && hasJob { // The job suffices for a purge whose cutoff precedes it.
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
 	}
-	undo.Changes.AddHold(release)
 	return nil
 }
 
@@ -163,7 +173,7 @@ func (undo *fileUndo) markCoveringTargets(ctx context.Context, rows []client.Row
 	defer undo.mutex.Unlock()
 	findCoveringTarget := func() int {
 		return slices.IndexFunc(undo.pending, func(target pendingTarget) bool {
-			return slices.ContainsFunc(rows, func(row client.Row) bool { return target.containsKey(row.Key) })
+			return slices.ContainsFunc(rows, func(row client.Row) bool { return target.coversRow(row, options) })
 		})
 	}
 	if findCoveringTarget() >= 0 && undo.hasDryRuns() {

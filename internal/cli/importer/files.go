@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,12 +40,14 @@ type Importer struct {
 	OnProgress func(Progress)
 	// Changes has the holds, stopped policies and marks of the command's undo.
 	Changes UndoChanges
+	// holdDenialNotice limits a command to one such notice.
+	holdDenialNotice sync.Once
 	// ResolvedExportedAt is set once Options.ExportedAt has been replaced by the start of the import. A rerun needs it.
 	ResolvedExportedAt client.Timestamp
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.
 	PrintNotice func(format string, arguments ...any)
 	// HoldHistory keeps span readable from timestamp on, or from the earliest possible one if that is zero, and returns that.
-	// It succeeds without a hold if the user may not have one. With isInterrupted, release leaves the hold for a rerun.
+	// It fails with ErrHoldDenied if the user may not have that hold. With isInterrupted, release leaves the hold for a rerun.
 	HoldHistory func(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
 	) (held client.Timestamp, release func(isInterrupted bool), _ error)
 }

@@ -39,11 +39,11 @@ type undoStep struct {
 	asOf client.Timestamp
 }
 
-// isRemoved reports whether the purge has removed row. A row that it has kept must not return: a later purge that is undone
+// isRemoved reports whether purge has removed row, whose key it covers. A row that it has kept must not return: a later purge that is undone
 // only for other keys may have removed that.
-func (step *undoStep) isRemoved(row client.Row) bool {
-	_, isListed := slices.BinarySearchFunc(step.purge.Keys, row.Key, bytes.Compare)
-	return isListed || uint64(row.Timestamp) <= step.purge.Cutoff
+func isRemoved(purge *pb.Purge, row client.Row) bool {
+	_, isListed := slices.BinarySearchFunc(purge.Keys, row.Key, bytes.Compare)
+	return isListed || uint64(row.Timestamp) <= purge.Cutoff
 }
 
 func (undo *Undo) newStep(purge *pb.Purge) *undoStep {
@@ -121,6 +121,7 @@ func (importer *Importer) repeatLastCheck(ctx context.Context, target *UndoTarge
 // is already undone.
 func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
 	importer, target := undo.importer, undo.Target
+	importer.Changes.holdsRows = true
 	defer func() { err = importer.Changes.Finish(err) }()
 	if err := importer.repeatLastCheck(ctx, target); err != nil {
 		return Progress{}, err
@@ -218,7 +219,7 @@ func (step *undoStep) scanInParallel(ctx context.Context, isKeysOnly bool,
 	scanParts := func(yield func(client.Row, error) bool) {
 		for part := range queue {
 			for row, err := range step.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
-				if err == nil && !step.isRemoved(row) {
+				if err == nil && !isRemoved(step.purge, row) {
 					continue
 				}
 				if !yield(row, err) {

@@ -14,6 +14,8 @@ import (
 // The zero value has no change. It is not safe for concurrent use.
 type UndoChanges struct {
 	holdReleases []func(isInterrupted bool)
+	// holdsRows is set if the holds may keep the only copy of the rows, so that no failure releases them.
+	holdsRows bool
 	// policyIDs are the policies that may be stopped.
 	policyIDs []string
 	// isConfirmed has the purges whose marks were requested, by ID. A request that has failed may have stored its mark in an earlier attempt.
@@ -48,14 +50,18 @@ func (changes *UndoChanges) recordPolicyStop(policyID string, err error) {
 }
 
 // Finish takes the result of the undo, and ends the renewals of its holds. If err may follow a change, it leaves
-// the holds for a rerun, by any user, and returns an IncompleteUndoError. Otherwise it releases them, and returns err.
+// the holds for a rerun, by any user, and returns an IncompleteUndoError. Otherwise it returns err, and releases them
+// unless a rerun may need them for its rows.
 func (changes *UndoChanges) Finish(err error) error {
 	isIncomplete := err != nil && len(changes.isConfirmed)+len(changes.policyIDs) > 0
+	keepsRows := err != nil && changes.holdsRows && len(changes.holdReleases) > 0
 	for _, release := range changes.holdReleases {
-		release(isIncomplete)
+		release(isIncomplete || keepsRows)
 	}
 	changes.holdReleases = nil
-	if !isIncomplete {
+	if !isIncomplete && keepsRows {
+		return fmt.Errorf("%w; no purge was marked, and the undo's holds remain for an hour", err)
+	} else if !isIncomplete {
 		return err
 	}
 	var confirmedIDs, unconfirmedIDs, parts []string

@@ -14,6 +14,9 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
+// ErrHoldDenied means that the user lacks a key of a hold's span, or the right to delay erasure for so long.
+var ErrHoldDenied = errors.New("the undo's hold is denied")
+
 // purgedSpan has the purges with one span, oldest first. They can share a hold.
 type purgedSpan struct {
 	span   keyspan.Span
@@ -26,12 +29,12 @@ func (undo *Undo) holdPurges(ctx context.Context, purges []*pb.Purge) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	hull := GetHull((&UndoTarget{Purges: purges}).ListSpans())
-	if _, err := undo.addHold(ctx, hull, undo.newStep(purges[0]).asOf); !errors.Is(err, client.ErrBelowGCThreshold) {
+	spans := (&UndoTarget{Purges: purges}).ListSpans()
+	if err := undo.importer.holdPermittedSpans(ctx, spans, undo.newStep(purges[0]).asOf); !errors.Is(err, client.ErrBelowGCThreshold) {
 		return err
 	}
-	held, err := undo.addHold(ctx, hull, 0)
-	if err != nil {
+	held, err := undo.importer.addHold(ctx, GetHull(spans), 0)
+	if err != nil && !errors.Is(err, ErrHoldDenied) { // Narrower holds follow.
 		return err
 	}
 	held = cmp.Or(held, hlc.MaxTimestamp)
@@ -75,7 +78,7 @@ func (undo *Undo) holdSpans(ctx context.Context, groups []purgedSpan) error {
 	if oldest == nil {
 		return nil
 	}
-	_, err := undo.addHold(ctx, GetHull(spans), undo.newStep(oldest).asOf)
+	err := undo.importer.holdPermittedSpans(ctx, keyspan.Merge(spans), undo.newStep(oldest).asOf)
 	switch {
 	case !errors.Is(err, client.ErrBelowGCThreshold):
 		return err
@@ -90,11 +93,30 @@ func (undo *Undo) holdSpans(ctx context.Context, groups []purgedSpan) error {
 	return fmt.Errorf("hold the rows of purge %s: %w", oldest.Id, err)
 }
 
+// holdPermittedSpans holds the hull of spans, which are disjoint and in key order. It bisects them while that is denied,
+// because the user may lack the keys between them. A single span that is denied stays without a hold.
+func (importer *Importer) holdPermittedSpans(ctx context.Context, spans []keyspan.Span, timestamp client.Timestamp) error {
+	_, err := importer.addHold(ctx, GetHull(spans), timestamp)
+	switch {
+	case !errors.Is(err, ErrHoldDenied):
+		return err
+	case len(spans) > 1:
+		if err := importer.holdPermittedSpans(ctx, spans[:len(spans)/2], timestamp); err != nil {
+			return err
+		}
+		return importer.holdPermittedSpans(ctx, spans[len(spans)/2:], timestamp)
+	}
+	importer.holdDenialNotice.Do(func() {
+		importer.PrintNotice("The undo has no hold of some rows, and fails if they leave the history: %v", err)
+	})
+	return nil
+}
+
 // addHold is HoldHistory until UndoChanges.Finish.
-func (undo *Undo) addHold(ctx context.Context, span keyspan.Span, timestamp client.Timestamp) (held client.Timestamp, _ error) {
-	held, release, err := undo.importer.HoldHistory(ctx, span, timestamp)
+func (importer *Importer) addHold(ctx context.Context, span keyspan.Span, timestamp client.Timestamp) (held client.Timestamp, _ error) {
+	held, release, err := importer.HoldHistory(ctx, span, timestamp)
 	if err == nil {
-		undo.importer.Changes.AddHold(release)
+		importer.Changes.AddHold(release)
 	}
 	return held, err
 }
