@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestSweepsVisitFewIdleShardsButMaintainAll(t *testing.T) {
 		}
 		cluster.world.RunFor(scheduler.SweepInterval)
 		for local, state := range previous {
-			if local.schedule != state {
+			if !reflect.DeepEqual(local.schedule, state) {
 				visitCount++
 			}
 		}
