@@ -725,3 +725,4 @@
 | [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
 | [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
 | [Under a hold, a restart returns erased purges of other spans to `committed`](restart-reverts-erased-receipts.md) | fixed |
+| [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | fixed |

@@ -116,23 +116,33 @@ func (ledger *Ledger) readSegments(minSequence uint64) error {
 
 // readSegmentsThrough applies the next segments until one above minSequence is missing, and passes each to visit.
 // It reads those through minSequence concurrently, because the ledger does not advance while a new writer loads it.
+// Above that, each batch is twice as long as the last, so that a slow reader overtakes a running writer.
 func (ledger *Ledger) readSegmentsThrough(minSequence uint64, visit func(*backuppb.Segment)) error {
-	for {
-		first := ledger.State.Sequence + 1
-		segments := make([]*backuppb.Segment, min(max(minSequence, first)-first+1, maxSegmentBatchCount))
+	for readAheadCount := uint64(1); ; {
+		first, count := ledger.State.Sequence+1, readAheadCount
+		if first <= minSequence {
+			count = min(minSequence-first+1, maxSegmentBatchCount)
+		} else {
+			readAheadCount = min(2*readAheadCount, maxSegmentBatchCount)
+		}
+		segments := make([]*backuppb.Segment, count)
 		err := objectstore.RunAll(ledger.store, len(segments), func(index int) error {
-			segments[index] = new(backuppb.Segment)
-			return ledger.readMessage(path.Join(segmentDirectory, formatSequence(first+uint64(index))), segments[index])
+			segment := new(backuppb.Segment)
+			err := ledger.readMessage(path.Join(segmentDirectory, formatSequence(first+uint64(index))), segment)
+			if err == nil {
+				segments[index] = segment
+			}
+			return err
 		})
-		if errors.Is(err, fs.ErrNotExist) && first > minSequence {
+		for index := 0; index < len(segments) && segments[index] != nil; index++ {
+			ledger.applySegment(segments[index])
+			visit(segments[index])
+		}
+		if errors.Is(err, fs.ErrNotExist) && ledger.State.Sequence >= minSequence {
 			ledger.repairHighestTimestamp()
 			return nil
 		} else if err != nil {
 			return err
-		}
-		for _, segment := range segments {
-			ledger.applySegment(segment)
-			visit(segment)
 		}
 	}
 }

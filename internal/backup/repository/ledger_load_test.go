@@ -60,3 +60,29 @@ func TestLoadReadsTheSegmentsThroughTheHeadConcurrently(t *testing.T) {
 		writer.memory.Files[name] = data
 	}
 }
+
+// advancingStore calls appendSegment once for each round of concurrent reads.
+type advancingStore struct {
+	*objectstore.Memory
+	appendSegment func()
+}
+
+func (store *advancingStore) RunConcurrently(count int, operation func(index int) error) error {
+	store.appendSegment()
+	return store.Memory.RunConcurrently(count, operation)
+}
+
+func TestLoadFinishesIfTheWriterAppendsDuringEachRoundTrip(t *testing.T) {
+	const checkpointInterval = 128
+	writer := newTestWriter(t)
+	appendSegment := func() {
+		segment := &backuppb.Segment{Summary: &backuppb.Summary{WriterClusterId: firstWriterID}}
+		require.NoError(t, writer.AppendSegment(segment, writer.State.Sequence, checkpointInterval))
+	}
+	appendSegment()
+	opened, err := Open(&advancingStore{Memory: writer.memory, appendSegment: appendSegment})
+	require.NoError(t, err)
+	ledger, err := opened.LoadLedger()
+	require.NoError(t, err)
+	require.Equal(t, writer.State.Sequence, ledger.State.Sequence)
+}

@@ -1,0 +1,16 @@
+# A reader with slow requests never finished loading the ledger of a running writer
+
+State: fixed
+
+**Found by:** a model tester of the fix of [slow-calls-delay-ledger](slow-calls-delay-ledger.md), which extended it to idle writers. Release 0.12.0 has it under frequent purges.
+
+**How it showed:** Each request of a second cluster to the repository took 2.1 s. `backup list` there had not returned after 120 s, in two of two runs.
+
+**Cause:** A load read the segments above `head` one at a time until one was missing, and the writer added one every 2 s. Its next checkpoint made the reader start again.
+
+**Fix:** Above `head`, each round reads twice as many segments as the last, concurrently, and applies them up to the first that is missing.
+Stopping just above `head` would be unsafe: it is only a lower bound, which a delayed writer can lower.
+
+**Test:** `TestLoadFinishesIfTheWriterAppendsDuringEachRoundTrip` in `internal/backup/repository`, which failed before the fix. The reproduction answered in 23 s, with an idle writer and with a purge each second.
+
+**Cost:** None if `head` is current. Otherwise up to as many further requests as there are segments above it, plus one.
