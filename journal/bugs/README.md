@@ -726,3 +726,5 @@
 | [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
 | [Under a hold, a restart returns erased purges of other spans to `committed`](restart-reverts-erased-receipts.md) | fixed |
 | [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | fixed |
+| [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
+| [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
