@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -19,13 +20,16 @@ import (
 // of the shard that starts at such a bound limit their nodes' part of each round, and then those of the merged shard do, until:
 //
 //   - their own checkpoints lack the key, and
-//   - every node has reported that its log, its replica of the directory, its manifest and its cache file are newer than the merge.
+//   - every node has reported that its log, its replica of the directory, its manifest and its cache file are newer than the merge,
+//     and than the last cluster record whose watermarks have a step at the bound.
 //
 // The limits are not in Report.Watermarks, so they are never taken for a regression. See journal/purged-bounds.md.
 type boundEraser struct {
 	*Directory
 	// limits is at most the watermarks of the files at the last updateLimits, so a purge that has marked a bound since is above it.
 	limits watermark.Map
+	// lastCluster holds the cluster's watermarks at the last updateLimits.
+	lastCluster watermark.Map
 	// isOutdated is set if a replica may have merged since.
 	isOutdated bool
 	// requestedTimestamp and erasedThrough are the fields of Report.
@@ -47,6 +51,8 @@ type boundProgress struct {
 	span keyspan.Span
 	// recordSequence is that of the first record of the shard without the bound that this process has seen, or zero.
 	recordSequence uint64
+	// stepRemovalSequence is that of the first cluster record without a step in span that followed one with it, or zero.
+	stepRemovalSequence uint64
 	// gcThreshold is that of the first checkpoint after the merge that this process has seen, or zero.
 	gcThreshold         hlc.Timestamp
 	hasRequestedRewrite bool
@@ -99,6 +105,7 @@ func (eraser *boundEraser) updateLimits() {
 	for _, target := range eraser.catalog.GetCluster().GetBoundErasureTargets() {
 		pass.eraseFromNode(hlc.Timestamp(target))
 	}
+	eraser.lastCluster = pass.cluster
 	eraser.limits = watermark.ComputeMin(pass.builder.BuildMap(), store.Watermarks.GetWatermarks())
 	store.Erasure.SetEarlyTargets(pass.targets)
 	if eraser.requestedTimestamp > previousRequest || eraser.erasedThrough > previousErasedThrough {
@@ -184,12 +191,26 @@ func (pass *boundPass) requestClusterErasure(state *shard.State, bound *shardpb.
 	} else if progress.recordSequence == 0 {
 		progress.recordSequence = pass.getMergeSequence(state.Descriptor)
 	}
+	if hasRemovableStep(pass.cluster, state, bound) {
+		return false
+	}
+	if hasRemovableStep(pass.lastCluster, state, bound) {
+		progress.stepRemovalSequence = pass.catalog.Get(catalog.GetClusterKey()).GetSequence()
+	}
 	if progress.recordSequence == 0 {
 		return false
 	}
-	timestamp := max(bound.Timestamp, progress.recordSequence)
+	timestamp := max(bound.Timestamp, progress.recordSequence, progress.stepRemovalSequence)
 	pass.requestedTimestamp = max(pass.requestedTimestamp, timestamp)
 	return pass.catalog.GetCluster().GetBoundsErasedThrough() >= timestamp
+}
+
+// hasRemovableStep reports whether cluster differs within the shard, so that it stores the key of a merged bound, and whether a round can
+// level it under the limit of bound. Any limit that prevents this belongs to an earlier purge, so the waits form no cycle.
+func hasRemovableStep(cluster watermark.Map, state *shard.State, bound *shardpb.RemovedBound) bool {
+	span := state.Descriptor.GetKeySpan()
+	highest := cluster.GetHighestIn(span)
+	return !state.Descriptor.GetShardID().IsSystem() && cluster.GetLowestIn(span) < highest && highest < hlc.Timestamp(bound.PurgeTimestamp)
 }
 
 // eraseFromNode erases the bounds that were removed through timestamp. The directory keeps its replaced rows for GetMinSystemHistory,

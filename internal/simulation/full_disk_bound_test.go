@@ -62,7 +62,6 @@ func TestPurgedBoundIsErasedWhileDisksAreBelowTheirReserve(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, configureAutomaticMerges, func(scenario *scenario) {
-				scenario.runFor(scenario.erasureDeadline) // A shard may lag in the first round, which is known-bound-in-watermarks.
 				scenario.putEveryKey()
 				key := scenario.splitAtNewRow()
 				scenario.runFor(time.Second)

@@ -52,6 +52,18 @@ func (marks Map) GetLowestIn(span keyspan.Span) hlc.Timestamp {
 	return lowest
 }
 
+// GetHighestIn returns the highest watermark of the keys in span, which is not empty.
+func (marks Map) GetHighestIn(span keyspan.Span) hlc.Timestamp {
+	highest := marks.getAtKey(span.Start)
+	for _, lagging := range marks.listFrom(span.Start) {
+		if len(lagging.End) == 0 || !span.EndsAfter(lagging.End) {
+			break
+		}
+		highest = max(highest, marks.getAtKey(lagging.End))
+	}
+	return highest
+}
+
 // GetLowest returns the lowest watermark of any key.
 func (marks Map) GetLowest() hlc.Timestamp { return marks.GetLowestIn(keyspan.Span{}) }
 

@@ -48,6 +48,9 @@ func TestMapMatchesAnArrayOfKeys(t *testing.T) {
 		for index := range keyCount {
 			key := makeSpan(index, index+1)
 			require.Equal(t, slices.Min(leftValues[index:]), left.GetLowestIn(makeSpan(index, keyCount)))
+			for end := index + 1; end <= keyCount; end++ {
+				require.Equal(t, slices.Max(leftValues[index:end]), left.GetHighestIn(makeSpan(index, end)))
+			}
 			require.Equal(t, min(leftValues[index], rightValues[index]), ComputeMin(left, right).GetLowestIn(key))
 			require.Equal(t, max(leftValues[index], rightValues[index]), ComputeMax(left, right).GetLowestIn(key))
 			require.LessOrEqual(t, left.Coarsen().GetLowestIn(key), leftValues[index])
