@@ -24,7 +24,7 @@ These were reasoned, not measured.
    That of [a lost shard](bugs/lost-shard-bound-blocks-erasure.md) does so only for its span.
 2. The merge turns the mark into a `RemovedBound`: the purge's timestamp and that of the merge, without a key. Children inherit it.
 3. Each replica of the merged shard erases early, through its GC threshold. It then stores the later tombstones with their fragments joined, and rewrites its manifest.
-4. Once the directory has the merged descriptor, the replicas ask for a target in the cluster record. After the [system history](#the-second-history), every node truncates its log and erases its
+4. Once the directory has the merged descriptor, and its watermarks have [no step in the shard](bugs/known-bound-in-watermarks.md) that a round can level, the replicas ask for a target in the cluster record. After the [system history](#the-second-history), every node truncates its log and erases its
    replica of the directory through that target, and rewrites its manifest and cache file. When all have, the replicas lift their limit.
 
 The shard drops the `RemovedBound` once it is two erasure deadlines old and the cluster's watermark has passed it.
