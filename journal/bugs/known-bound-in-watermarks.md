@@ -23,7 +23,7 @@ Only the limit of an earlier purge can prevent that round, so the waits form no 
 | History of 3 to 6 s, deadline of 20 s | 9 of 100 | 0 | 19.7 s | 19.7 s |
 | One node or all restart near the merge, deadline of 60 s | 29 of 200 | 0 | 51.8 s | 51.8 s |
 
-On real processes, 0 of 80 trials had the key.
+On real processes, 3 of 80 trials had the key before, and 0 of 80 after.
 
 **What remains:**
 
