@@ -126,7 +126,7 @@ func (live *liveRestore) listRecentPurges() error {
 		}
 		for _, receipt := range receipts {
 			isListed[receipt.GetPurgeID()] = true
-			if isPurgeNamed(live.selected, receipt) || receipt.Name != "" && slices.Contains(live.selected.UndonePurges, receipt.Name) {
+			if name := getUndoName(receipt); isPurgeNamed(live.selected, receipt) || name != "" && slices.Contains(live.selected.UndonePurges, name) {
 				live.recentPurges[receipt.GetPurgeID()] = receipt.ToPurge()
 			}
 		}

@@ -67,6 +67,14 @@ func isPurgeNamed(selected *pb.RestoreSource, receipt *shardpb.Receipt) bool {
 		receipt.PolicyId != "" && slices.Contains(selected.UndonePurges, receipt.PolicyId)
 }
 
+// getUndoName returns the name by which a restore can undo the purge of receipt, or "". Earlier releases accepted a policy's ID as a name.
+func getUndoName(receipt *shardpb.Receipt) string {
+	if _, isPolicyID := pb.ParsePolicyID(receipt.Name); isPolicyID {
+		return ""
+	}
+	return receipt.Name
+}
+
 // visitReferences blocks. It passes each of the ledger's receipts above committedAfter to visit, with those of references that name it.
 func (source *source) visitReferences(references []string, committedAfter uint64, visit func(*shardpb.Receipt, []string)) error {
 	isReference := map[string]bool{}
@@ -74,7 +82,7 @@ func (source *source) visitReferences(references []string, committedAfter uint64
 		isReference[reference] = reference != ""
 	}
 	return addURL(source.url, source.VisitReceipts(committedAfter, func(next *backuppb.LedgerReceipt) {
-		candidates := []string{next.Receipt.GetPurgeID(), next.Receipt.Name, next.Receipt.PolicyId}
+		candidates := []string{next.Receipt.GetPurgeID(), getUndoName(next.Receipt), next.Receipt.PolicyId}
 		visit(next.Receipt, slices.DeleteFunc(candidates, func(candidate string) bool { return !isReference[candidate] }))
 	}))
 }
