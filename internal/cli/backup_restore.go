@@ -136,6 +136,7 @@ func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *clie
 	staleSpans := planned.StaleSpans
 	var changes importer.UndoChanges
 	changes.BeginMarks(planned.Source.UndonePurges...)
+	restore.mayHaveChanged.Store(true)
 	request.IsDryRun, request.ObservesWriter, request.ExpectedWriterState = false, false, planned.WriterState
 	planned, err = callRepository(ctx, restore.app, cluster.RestoreCluster, request)
 	if errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrPreconditionFailed) || errors.Is(err, client.ErrPermissionDenied) {

@@ -52,7 +52,7 @@ type app struct {
 	// clusterID is that of the first answer. Every later call of the command must reach the same cluster.
 	clusterID        atomic.Uint64
 	observedClusters observedClusters
-	// mayHaveChanged is set once a change of roles, nodes or shards was sent and not refused, or a live restore has begun.
+	// mayHaveChanged is set once a change of roles, nodes or shards was sent and not refused, or a restore has begun.
 	mayHaveChanged atomic.Bool
 
 	// cleanups run in reverse order after the command.
