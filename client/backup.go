@@ -74,7 +74,7 @@ func (client *Client) VerifyBackups(ctx context.Context, url, pageToken string) 
 
 // RestoreCluster starts or continues a restore into a new cluster. GetBackupStatus shows its progress.
 func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClusterRequest) (*pb.Restore, error) {
-	if err := client.checkUndoOption(ctx, "apply_undone", request.GetSource().GetApplyUndone()); err != nil {
+	if err := client.checkRestoreOptions(ctx, request); err != nil {
 		return nil, err
 	}
 	return callBackups(ctx, client, pb.BackupsClient.RestoreCluster, cmp.Or(request, new(pb.RestoreClusterRequest)))
@@ -84,6 +84,9 @@ func (client *Client) RestoreCluster(ctx context.Context, request *pb.RestoreClu
 // the ResumeKey of the result, until that key is empty.
 func (client *Client) RestoreSpan(ctx context.Context, request *pb.RestoreSpanRequest) (*pb.RestoreSpanResponse, error) {
 	ctx = client.BindContext(ctx)
+	if err := client.checkUndoTimestamp(ctx, request.GetSource()); err != nil {
+		return nil, err
+	}
 	if span := request.GetSource().GetSpan(); span != nil && !request.IsDryRun {
 		fence, err := callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: []*pb.Span{span}})
 		if err != nil {

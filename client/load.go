@@ -66,7 +66,7 @@ type loadChunk struct {
 // point deletes after AsOf, and ErrPreconditionFailed if such receipts have expired or FillsAbsentKeys has met a deletion.
 func (client *Client) Load(ctx context.Context, rows []Row, options LoadOptions) (LoadResult, error) {
 	ctx = client.BindContext(ctx)
-	if err := client.checkUndoOption(ctx, "a dry run", options.IsDryRun); err != nil {
+	if err := client.checkDryRun(ctx, options.IsDryRun); err != nil {
 		return LoadResult{}, err
 	}
 	template := &pb.LoadRequest{

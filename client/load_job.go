@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // LoadJobOptions configures CreateLoadJob.
@@ -57,7 +56,7 @@ func (client *Client) MarkPurgeUndone(ctx context.Context, purgeID string) (undo
 
 // MarkPurgeUndoneWithOptions is MarkPurgeUndone with options.
 func (client *Client) MarkPurgeUndoneWithOptions(ctx context.Context, purgeID string, options UndoOptions) (undonePurgeIDs []string, _ error) {
-	if err := client.checkUndoOption(ctx, "a dry run", options.IsDryRun); err != nil {
+	if err := client.checkDryRun(ctx, options.IsDryRun); err != nil {
 		return nil, err
 	}
 	request := &pb.MarkPurgeUndoneRequest{PurgeId: purgeID, PolicyId: options.PolicyID, IsDryRun: options.IsDryRun}
@@ -66,19 +65,6 @@ func (client *Client) MarkPurgeUndoneWithOptions(ctx context.Context, purgeID st
 		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "no receipt has the ID %q", purgeID)
 	}
 	return response.GetUndonePurgeIds(), err
-}
-
-// checkUndoOption refuses an option that isSet, if a node of an earlier release would ignore it.
-func (client *Client) checkUndoOption(ctx context.Context, option string, isSet bool) error {
-	if !isSet {
-		return nil
-	}
-	routes, err := client.GetRoutes(ctx)
-	if err == nil && !version.UndoChecks.IsEnabled(routes.ClusterVersion) {
-		return newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s needs cluster version %d, but the cluster has %d",
-			option, version.UndoChecks, routes.ClusterVersion)
-	}
-	return err
 }
 
 // callLoads is callService for the service Loads.

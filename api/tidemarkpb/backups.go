@@ -32,6 +32,14 @@ func (restore *Restore) GetLowestTimestamp() uint64 {
 	return lowest
 }
 
+// IsLaterPurge reports whether purge covers a key of restore, and commits after the time at which that key is restored.
+func (restore *Restore) IsLaterPurge(purge *Purge) bool {
+	return purge.CommitTimestamp > restore.Source.Timestamp && purge.OverlapsSpan(restore.Source.Span.GetKeySpan()) ||
+		slices.ContainsFunc(restore.StaleSpans, func(stale *StaleSpan) bool {
+			return purge.CommitTimestamp > stale.Timestamp && purge.OverlapsSpan(stale.Span.GetKeySpan())
+		})
+}
+
 // GetAge returns the time from the newest restorable timestamp until now. Without one, it counts from the attachment.
 func (status *BackupStatus) GetAge(now uint64) time.Duration {
 	if status.GetRepository() == nil {

@@ -141,7 +141,7 @@ func (live *liveRestore) checkRecentPurges(later laterPurges) error {
 		delete(live.recentPurges, receipt.GetPurgeID())
 	}
 	for _, purgeID := range slices.Sorted(maps.Keys(live.recentPurges)) {
-		if isLaterPurge(live.response.Restore, live.recentPurges[purgeID]) {
+		if live.response.Restore.IsLaterPurge(live.recentPurges[purgeID]) {
 			return fmt.Errorf("the ledger of %s does not have purge %s yet; see 'tidemark status': %s",
 				live.selected.Url, purgeID, live.attachment.GetStatus().GetError())
 		}

@@ -22,7 +22,7 @@ func (source *source) listPartialBatches(restore *pb.Restore, plan *repository.P
 	var purgeIDs []string
 	err := source.VisitReceipts(exact.GetLowestTimestamp(), func(next *backuppb.LedgerReceipt) {
 		purge := next.Receipt.ToPurge()
-		if mayHavePuts(next) && isLaterPurge(exact, purge) && !slices.Contains(restore.Source.UndonePurges, purge.Id) {
+		if mayHavePuts(next) && exact.IsLaterPurge(purge) && !slices.Contains(restore.Source.UndonePurges, purge.Id) {
 			purgeIDs = append(purgeIDs, purge.Id)
 		}
 	})

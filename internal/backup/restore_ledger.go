@@ -185,7 +185,7 @@ func (task *task) restoreReceipts(recorded []*backuppb.LedgerReceipt, record *ba
 			} else {
 				ambiguous, ambiguousClaims[purge.Id] = append(ambiguous, next.Receipt), next.Claim
 			}
-			if isPurgeNamed(selected, next.Receipt) && isLaterPurge(record.Restore, purge) {
+			if isPurgeNamed(selected, next.Receipt) && record.Restore.IsLaterPurge(purge) {
 				marks = append(marks, receipt.Mark{PurgeID: purge.Id, State: pb.PurgeState_PURGE_STATE_UNDONE})
 			}
 		}

@@ -29,15 +29,7 @@ type laterPurges struct {
 	unnamedIDs []string
 }
 
-// isLaterPurge reports whether purge covers a key of restore, and commits after the time at which that key is restored.
-func isLaterPurge(restore *pb.Restore, purge *pb.Purge) bool {
-	return purge.CommitTimestamp > restore.Source.Timestamp && purge.OverlapsSpan(restore.Source.Span.GetKeySpan()) ||
-		slices.ContainsFunc(restore.StaleSpans, func(stale *pb.StaleSpan) bool {
-			return purge.CommitTimestamp > stale.Timestamp && purge.OverlapsSpan(stale.Span.GetKeySpan())
-		})
-}
-
-// omitMissingSpans describes a restore for isLaterPurge, without the spans that have no base: they get no rows, so no purge can be undone in them.
+// omitMissingSpans describes a restore for IsLaterPurge, without the spans that have no base: they get no rows, so no purge can be undone in them.
 // If there is one, the result lists all other keys as stale spans, which may overlap, and no purge is later than its source.
 // staleSpans must be exact: the last result of limitStaleSpans may stand for both kinds. limitSpans is applied to each list of spans.
 func omitMissingSpans(selected *pb.RestoreSource, staleSpans []*pb.StaleSpan, limitSpans func([]*pb.StaleSpan) []*pb.StaleSpan) *pb.Restore {
@@ -96,7 +88,7 @@ func (source *source) resolvePurges(restore *pb.Restore) (later laterPurges, _ e
 		if len(matches) == 0 && source.GetMarkedState(purgeID) != pb.PurgeState_PURGE_STATE_UNDONE {
 			return
 		}
-		isLater := isLaterPurge(restore, receipt.ToPurge())
+		isLater := restore.IsLaterPurge(receipt.ToPurge())
 		for _, reference := range matches {
 			isResolved[reference] = isResolved[reference] || isLater
 		}

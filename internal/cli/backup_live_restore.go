@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,12 +18,18 @@ import (
 
 func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) error {
 	runner, err := restore.newImporter(ctx)
+	if err == nil {
+		err = restore.extractPolicyIDs(runner)
+	}
 	var planned *pb.Restore
 	if err == nil {
 		planned, err = restore.planLiveRestore(ctx, cluster, runner)
 	}
 	if err == nil && !restore.isConfirmed && len(planned.Source.UndonePurges) > 0 { // The question may have outdated the checks.
 		_, err = restore.checkSource(ctx, cluster, &restore.source)
+	}
+	if err == nil && !restore.isConfirmed {
+		err = checkUnnamedPurges(ctx, runner, planned)
 	}
 	if err == nil {
 		err = restore.runLiveRestore(ctx, cluster, runner, planned)
@@ -90,11 +97,19 @@ func (restore *restoreCommand) planLiveRestore(ctx context.Context, cluster *cli
 	if err == nil {
 		err = restore.checkEachReference(ctx, cluster, first.Restore.Source.Timestamp)
 	}
+	if err == nil {
+		err = restore.expandPolicies(ctx, runner, first.Restore)
+	}
+	if err == nil {
+		err = checkUnnamedPurges(ctx, runner, first.Restore)
+	}
 	if err != nil {
 		return nil, err
 	}
 	planned := first.Restore
-	runner.PrintUnnamedPurges(first.UnnamedPurgeIds)
+	runner.PrintUnnamedPurges(slices.DeleteFunc(first.UnnamedPurgeIds, func(purgeID string) bool {
+		return slices.Contains(planned.Source.UndonePurges, purgeID)
+	}))
 	if purgeIDs := planned.Source.UndonePurges; len(purgeIDs) > 0 {
 		if commit, _ := shardpb.ParsePurgeID(purgeIDs[len(purgeIDs)-1]); uint64(commit)-1 > planned.GetLowestTimestamp() {
 			restore.printProgress("Purge %s has committed at %s. The puts that it removed between the restored time and then do not return, "+
@@ -116,7 +131,7 @@ func (restore *restoreCommand) listPolicyIDs() (policyIDs []string) {
 			policyIDs = append(policyIDs, reference)
 		}
 	}
-	return policyIDs
+	return append(policyIDs, restore.expandedPolicyIDs...)
 }
 
 // runLiveRestore keeps the point deletes after the restored time while it loads. Only a hold keeps those that an undone purge hides.
@@ -137,6 +152,12 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 		if err := runner.StopPolicy(ctx, policyID, span); err != nil {
 			return runner.Changes.Finish(err)
 		}
+	}
+	if len(restore.expandedPolicyIDs) > 0 { // They may have made further purges before they were stopped.
+		if err := restore.expandPolicies(ctx, runner, planned); err != nil {
+			return runner.Changes.Finish(err)
+		}
+		purgeIDs, restore.source.UndonePurges = planned.Source.UndonePurges, planned.Source.UndonePurges
 	}
 	printProgress := restore.makeProgressLimiter()
 	runner.Changes.BeginMarks(purgeIDs...) // The first page marks them, and any later purges of the policies.

@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const restoreFailureMessage = "the restore has failed, and the cluster serves nothing; repair the repository and repeat the command, or use a new cluster"
@@ -23,6 +24,8 @@ type restoreCommand struct {
 	source                                            pb.RestoreSource
 	isLive, takesOver, allowsLostDeletes, isConfirmed bool
 	isDrill, fencesRunningWriter                      bool
+	// expandedPolicyIDs are the policies of --undo whose purges the command lists itself. source then lacks them.
+	expandedPolicyIDs []string
 }
 
 func newBackupRestoreCommand(app *app) *cobra.Command {
@@ -117,18 +120,38 @@ func (restore *restoreCommand) printPlan(writer io.Writer, planned *pb.Restore) 
 	printPartialBatches(writer, planned)
 }
 
+// planClusterRestore makes the dry run request, and refuses a running writer.
+func (restore *restoreCommand) planClusterRestore(ctx context.Context, cluster *client.Client, request *pb.RestoreClusterRequest,
+) (*pb.Restore, error) {
+	planned, err := callRepository(ctx, restore.app, cluster.RestoreCluster, request)
+	if planned.GetIsWriterRunning() {
+		return nil, newInputError("the cluster that writes %s is still running, so nothing was changed; stop it first, use --drill, "+
+			"or pass --fence-running-writer to end its backups for good", planned.Source.Url)
+	}
+	return planned, err
+}
+
+// repeatWriterCheck refuses a writer that has returned during the question, if a node might ignore expected_writer_state.
+func (restore *restoreCommand) repeatWriterCheck(ctx context.Context, cluster *client.Client, request *pb.RestoreClusterRequest) error {
+	routes, err := cluster.GetRoutes(ctx)
+	if err == nil && !version.ConditionalTakeOvers.IsEnabled(routes.ClusterVersion) {
+		_, err = restore.planClusterRestore(ctx, cluster, request)
+	}
+	return err
+}
+
 func (restore *restoreCommand) restoreCluster(ctx context.Context, cluster *client.Client) error {
 	request := &pb.RestoreClusterRequest{
 		Source: &restore.source, TakeOver: restore.takesOver, IsDryRun: true, ObservesWriter: restore.takesOver && !restore.fencesRunningWriter,
 	}
-	planned, err := callRepository(ctx, restore.app, cluster.RestoreCluster, request)
-	if planned.GetIsWriterRunning() {
-		return newInputError("the cluster that writes %s is still running, so nothing was changed; stop it first, use --drill, "+
-			"or pass --fence-running-writer to end its backups for good", planned.Source.Url)
-	} else if err == nil && restore.takesOver {
+	planned, err := restore.planClusterRestore(ctx, cluster, request)
+	if err == nil && restore.takesOver {
 		err = restore.confirmPlan(planned, "Restore this, and stop the backups of the repository's writer for good?")
 	} else if err == nil {
 		err = restore.confirmPlan(planned, "Restore this into the cluster, whose writes and purges the repository will not get?")
+	}
+	if err == nil && request.ObservesWriter && !restore.isConfirmed {
+		err = restore.repeatWriterCheck(ctx, cluster, request)
 	}
 	if err != nil {
 		return err

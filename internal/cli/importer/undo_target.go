@@ -28,7 +28,7 @@ type UndoTarget struct {
 func (importer *Importer) FindPolicyTarget(ctx context.Context, policyID string) (*UndoTarget, error) {
 	commit, _ := pb.ParsePolicyID(policyID)
 	options := client.ListPurgesOptions{CommittedAfter: commit, WaitsForReceipts: true}
-	purges, err := importer.listPurges(ctx, options, func(purge *pb.Purge) bool { return purge.PolicyId == policyID })
+	purges, err := importer.ListPurges(ctx, options, func(purge *pb.Purge) bool { return purge.PolicyId == policyID })
 	switch {
 	case err != nil:
 	case len(purges) > pb.MaxUndonePurgeCount:
@@ -46,7 +46,7 @@ func (importer *Importer) FindNamedTarget(ctx context.Context, purge *pb.Purge) 
 	if len(purge.Spans) > 0 { // All runs have this cutoff.
 		options.CommittedAfter = client.Timestamp(max(purge.Cutoff, 1) - 1)
 	}
-	earlier, err := importer.listPurges(ctx, options, func(other *pb.Purge) bool { return other.Name == purge.Name && isMarked(other) })
+	earlier, err := importer.ListPurges(ctx, options, func(other *pb.Purge) bool { return other.Name == purge.Name && isMarked(other) })
 	return &UndoTarget{Purges: append(earlier, purge)}, err
 }
 
@@ -54,8 +54,8 @@ func isMarked(purge *pb.Purge) bool {
 	return purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP || purge.State == pb.PurgeState_PURGE_STATE_UNDONE
 }
 
-// listPurges returns the selected receipts, oldest first. It stops once it has more than one load can undo.
-func (importer *Importer) listPurges(ctx context.Context, options client.ListPurgesOptions, isSelected func(*pb.Purge) bool,
+// ListPurges returns the selected receipts, oldest first. It stops once it has more than one load can undo.
+func (importer *Importer) ListPurges(ctx context.Context, options client.ListPurgesOptions, isSelected func(*pb.Purge) bool,
 ) (purges []*pb.Purge, _ error) {
 	for options.Limit = maxListLength; ; {
 		page, err := importer.Cluster.ListPurges(ctx, options)
