@@ -728,3 +728,4 @@
 | [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | fixed |
 | [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
 | [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
+| [`backup restore` gave wrong results on nodes of an earlier release](live-undo-on-old-nodes.md) | fixed |
