@@ -729,3 +729,4 @@
 | [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
 | [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
 | [`backup restore` gave wrong results on nodes of an earlier release](live-undo-on-old-nodes.md) | fixed |
+| [Nodes hand over their leaderships if the whole repository fails twice within a second](cached-probe-restricts-node.md) | open |
