@@ -105,3 +105,20 @@ func TestChangeFilesCoverTwoSuccessorsThatHaveNoBase(t *testing.T) {
 		})
 	}
 }
+
+// The ledger gets no segment during the given-up writes, so the restored directory is as new as the ledger.
+func TestChangeFilesCoverASuccessorWhoseDirectoryIsCurrent(t *testing.T) {
+	t.Parallel()
+	source := startLongHistorySource(t)
+	source.putKeys(1, 9)
+	source.failFiles("segments/")
+	source.runFor(source.backupTuning.LedgerInterval / 2) // An append in progress ends.
+	source.giveUp(func() {
+		fileCount := source.countFiles("changes/")
+		source.putKeys(4, 8)
+		require.True(t, source.runUntil(func() bool { return source.countFiles("changes/") >= fileCount+2*len(source.machines) }, time.Minute))
+		source.failSuccessorFiles("bases/")
+	}, source.machines[:2], source.machines[2:])
+	source.putKeys(2, 9)
+	source.requireRestorableRows()
+}

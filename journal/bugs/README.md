@@ -730,3 +730,5 @@
 | [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
 | [`backup restore` gave wrong results on nodes of an earlier release](live-undo-on-old-nodes.md) | fixed |
 | [Nodes hand over their leaderships if the whole repository fails twice within a second](cached-probe-restricts-node.md) | open |
+| [A split or restart during the wait for change files makes an erasure late](new-replica-repeats-backup-wait.md) | open |
+| [While most clocks are behind, a policy passes `--max-size`, and later removes the rows](slow-clock-passes-policy-limit.md) | open |

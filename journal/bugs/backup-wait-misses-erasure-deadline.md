@@ -19,6 +19,8 @@ Shortening the wait after every second outage would bring the gap back for a quo
 The test of such a brief return showed another gap. A restarted node that had not read the change files' progress waited for a quarter of its next GC step, which is short because it omits the outage.
 It then collected changes that no file had. It now measures that time from the start of the history.
 
+A replica that starts during the wait [can still make an erasure late](new-replica-repeats-backup-wait.md).
+
 **Test:** `TestErasureMeetsItsDeadlineAfterARepositoryFaultAndAnOutage`, `TestErasureMeetsItsDeadlineAfterARepositoryFaultAndTwoOutages` and `TestChangeFilesContinueAfterAQuorumReturnsBrieflyBetweenTwoOutages`
 in `internal/simulation`. Some cases of each fail without their fix.
 

@@ -30,4 +30,6 @@ and `TestLedgerCatchesUpAfterASlowCall` in `internal/simulation`. `TestLedgerKee
 **Cost:** Under a schedule, an idle cluster appends every 2 s instead of every 8 to 10 s, as one with frequent purges did already. Each append is four requests and two writes of the directory, and checkpoints follow sooner.
 A recovery from disks that were rolled back by a few seconds more often finds its directory older than the ledger, so that a span waits for its new base.
 `TestChangeFilesCoverTwoSuccessorsThatHaveNoBase` met that case on 9 of 40 seeds instead of 1, and now waits for the ledger first.
+A model tester found that the old test demanded more than the manual promises, and that the wait loses the case of a current directory, which `TestChangeFilesCoverASuccessorWhoseDirectoryIsCurrent` restores.
+On real processes with snapshots of 2 s, the successor's writes waited for a base in 6 of 6 runs, against 7 of 12 before. With snapshots of 6 s, they waited in neither release.
 A failed append has one more attempt. After a failed repetition, the writer waits until 4 s after the first failure before it loads the ledger again.
