@@ -17,7 +17,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Old disks that have served can make `recover` skip its watch of the repository, and freeze the running cluster. | `recovery/backup.go` |
 | A split before a receipt's release can leave its name in the wrong shard. | `shard/` |
 | `--live --undo --allow-stale` does not check the stale spans' own times against rollbacks. With over 20 of them, it can mark purges whose rows do not return. | `backup/` |
-| Beside nodes of 0.9.0, `--live --undo` can restore too early a time, and mark the purge. Seen. | `backup/` |
 | A lossy recovery can revert `--receipt-retention`, lose the first `backup schedule`, and drop the ledger's seals. | `backup/successor.go` |
 | A change file that is damaged in place, or a lost file of a base, causes no new base. Only `backup verify` finds it. | `backup/` |
 | A hold's release during a merge restores an earlier watermark, which might return erased receipts to `committed`. | `merge/` |
@@ -35,22 +34,29 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The receipts that the ledger withholds for an unavailable shard count towards the limit of `ListNewReceipts`, and could keep out later ones. | `backup/` |
 | With three old disks, a shard that was split off after the copies has none after `recover`, although its parent's replicas had its older rows. Seen four times. | `recovery/` |
 | After a recovery, live segments hold discarded logs and then their removal. Damage between the two could restore such a log. | `raftlog/` |
-| With TLS, `hold list` omits a hold that extends beyond the user's spans, so the erasure of a person misses the versions that only it keeps. | `/docs/data-modelling.md` |
 | A latest scan after `watch` from an explicit timestamp can be below that timestamp. The manual says to scan at it. | `feed/` |
 | Later writes are not ordered after a policy's timestamp, and `createSeal` does not wait for a feed's start. | `/clients/` |
 | A cutoff can equal the highest logged timestamp, so `import --exported-at now` could tie with a stored row. | `coordinator/cutoff.go` |
 | After `--allow-missing`, a legal hold over the missing span lists its whole history, but reads no row, and the plan prints no `Shortened hold`. Seen once. | `backup/` |
 | A merge at cluster version 5 drops the source's unlogged gaps, so a restore can mix the histories of its old disks. | `shard/log_gap_spans.go` |
-| A change of the directory's leader discards the bases in progress, so one that outlasts every leader never finishes. | `backup/dispatcher.go` |
 | An undo within 2 s of another uses the cached check of the ledger, so it can mark its purge in an outage. Seen once. | `backup/receipts.go` |
 | The GC threshold passed the change files within 12 s of an outage's end, instead of 60 s. Seen twice, with balancing. | `store/scheduler/backup_wait.go` |
 | Bases ignore a shard's unlogged gaps, and a repeated `SetClusterVersion` may mark a resolved purge as unresolved. | `shard/log_gaps.go` |
-| Automatic splits and those of holds mark bounds without a deletion, which widens what is left of [a merge after a power loss](bugs/merge-breaks-backup.md). | `shard/log_gap_spans.go` |
 | Later writes can join a logged offset without a clock and leave it unchanged, so a node may not import it again. It needs over 32 boots, or no boot ID. | `purge/clockhistory` |
 | `recover` deletes the entries that follow an absent segment of a shard without a copy, which needs an absent table too. | `store/repair` |
 | With over 20 stale spans, a restore may mark a policy's earlier purges. An earlier purge across a stale span may be only partly undone. | `backup/undone_purges.go` |
 | A newer, wider purge beyond the history may hide the rows of a purge that an undo has marked. | `cli/importer/undo.go` |
 | With clocks that are ahead, a lost run of change files may pass the end of its log gap. | `backup/repository/log_gaps.go` |
+| The export of a started copy of the disks has the original's cluster ID, so its import skips the deletions since the copy. | `cli/importer/timeline.go` |
+| After a lossy `recover` during an import, the count for `--skip-rows` can include given-up rows. | `cli/import.go` |
+| A held restore does not clip its tombstones, so their bounds reach a neighbor's logs. | `coordinator/backup.go` |
+| A cluster restore by nodes of 0.9.0 exempts every undone purge, and ignores a newer repository's take-overs and log gaps. | `backup/` |
+| A drill that `recover` restarts copies a hold that its source has created since. | `backup/` |
+| A cross-shard write that stays pending through an outage commits with an old timestamp, from which retention ages its rows. | `coordinator/` |
+| A split's child or a snapshot's receiver at cluster version 5 may lack the unlogged gaps. | `shard/log_gaps.go` |
+| A receipt of several MiB can expire in parts. | `purge/receipt/publisher.go` |
+| When the two wrong clocks change from one pair of nodes to another, timestamps went 60 s ahead. Seen once. | `liveness/median_clock.go` |
+| A base can starve if the ledger's appends fail every few minutes, if one upload outlasts every term, or without a schedule below 10 KiB/s. | `backup/base_pacing.go` |
 
 ## Could crash, hang or break another promise
 
@@ -150,6 +156,15 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | With the bound after a lost shard stuck, a later purge was erased in 35 s, against a deadline of 20 s. Seen once. | `directory/purged_bounds.go` |
 | `flushLargestBuffers` and `enforceEntryBudget` visit every shard for each checkpoint while their budget is exceeded. | `store/scheduler` |
 | A tenant's undo prints "has no hold" although it then creates its holds. Seen. | `cli/purge_undo.go` |
+| `backup detach` leaves a base's hold for up to ten minutes, which delayed an erasure. Seen once. | `backup/` |
+| A starting node's reports name a span for each replica, and reach the limit of a message at 4,096 replicas with bounds of 8 KiB. | `store/scheduler/watermarks.go` |
+| A follower that was paused during a purge may wait too long for change files if it leads just after an outage. | `store/scheduler/backup_wait.go` |
+| Three nodes were unavailable 60 s after a restart, and the first `init` of a node said `already belongs to cluster`. Each seen once, on saturated cores. | `server/` |
+| A snapshot's tombstones and metadata reach the manifest without a check of the reservations, and a full follower's manifest grows by about 50 bytes for each restart. | `store/diskspace` |
+| A large batch is charged to a rate limit for each attempt. | `access/` |
+| asyncio's `wait_for_erasure` raises `OverloadedError` while its 64 threads are busy. | `/clients/python` |
+| The console prints a policy's ID as a purge's name, but its search does not look that up. | `server/console` |
+| `import --job` excludes the `--exported-at` that a predecessor's late export needs. | `cli/import.go` |
 
 ## Remainders without a test
 
