@@ -732,3 +732,10 @@
 | [Nodes hand over their leaderships if the whole repository fails twice within a second](cached-probe-restricts-node.md) | open |
 | [A split or restart during the wait for change files makes an erasure late](new-replica-repeats-backup-wait.md) | open |
 | [While most clocks are behind, a policy passes `--max-size`, and later removes the rows](slow-clock-passes-policy-limit.md) | open |
+| [A tenant's undo marked a purge whose rows a denied, newer purge kept out](denied-purge-hides-marked-rows.md) | fixed |
+| [`import --undo` marked a purge that covered no row of the file](import-marks-uncovered-purge.md) | fixed |
+| [A tenant's undo released its hold if its copy was interrupted or failed](interrupted-copy-releases-hold.md) | fixed |
+| [An interrupted restore of a cluster exited with "not applied", and completed](interrupted-restore-exits-unapplied.md) | fixed |
+| [A purge name in the form of a policy ID made an undo return the policy's rows](name-read-as-policy-id.md) | fixed |
+| [A policy kept purging during a tenant's undo, which lost those rows](policy-runs-during-copy.md) | fixed |
+| [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
