@@ -19,7 +19,7 @@ import (
 func (restore *restoreCommand) restoreLive(ctx context.Context, cluster *client.Client) error {
 	runner, err := restore.newImporter(ctx)
 	if err == nil {
-		err = restore.extractPolicyIDs(runner)
+		err = restore.extractPolicyIDs(ctx, runner)
 	}
 	var planned *pb.Restore
 	if err == nil {

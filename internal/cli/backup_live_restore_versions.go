@@ -7,6 +7,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/cli/importer"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
 )
 
@@ -14,18 +15,32 @@ import (
 // and exempts every undone purge. The command therefore sends only requests for which all releases load the same rows.
 
 // extractPolicyIDs moves the policies of --undo from source to expandedPolicyIDs. No dry run names their purges,
-// which a later release refuses until the policy is stopped.
-func (restore *restoreCommand) extractPolicyIDs(runner *importer.Importer) error {
+// which a later release refuses until the policy is stopped. It refuses the purge of any other current policy.
+func (restore *restoreCommand) extractPolicyIDs(ctx context.Context, runner *importer.Importer) error {
 	policyIDs := restore.listPolicyIDs()
-	if len(policyIDs) == 0 || version.UndoChecks.IsEnabled(runner.Routes.ClusterVersion) {
+	if version.UndoChecks.IsEnabled(runner.Routes.ClusterVersion) {
 		return nil
-	} else if restore.source.Timestamp == 0 {
+	} else if len(policyIDs) > 0 && restore.source.Timestamp == 0 {
 		return newInputError("--undo %s needs --at", policyIDs[0])
 	}
-	restore.expandedPolicyIDs = policyIDs
-	restore.source.UndonePurges = slices.DeleteFunc(restore.source.UndonePurges, func(reference string) bool {
-		return slices.Contains(policyIDs, reference)
-	})
+	var remaining []string
+	for _, reference := range restore.source.UndonePurges {
+		var purge *pb.Purge
+		var err error
+		if _, isPurgeID := shardpb.ParsePurgeID(reference); isPurgeID {
+			purge, err = runner.Cluster.GetPurge(ctx, reference)
+		}
+		if slices.Contains(policyIDs, reference) || slices.Contains(policyIDs, purge.GetPolicyId()) {
+			continue
+		} else if purge != nil {
+			_, err = runner.CheckTarget(ctx, &importer.UndoTarget{Purges: []*pb.Purge{purge}})
+		}
+		if err != nil {
+			return err
+		}
+		remaining = append(remaining, reference)
+	}
+	restore.expandedPolicyIDs, restore.source.UndonePurges = policyIDs, remaining
 	return nil
 }
 

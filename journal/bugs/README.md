@@ -739,3 +739,6 @@
 | [A purge name in the form of a policy ID made an undo return the policy's rows](name-read-as-policy-id.md) | fixed |
 | [A policy kept purging during a tenant's undo, which lost those rows](policy-runs-during-copy.md) | fixed |
 | [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
+| [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | open |
+| [On nodes of 0.9.0, a live restore undid a current policy's purge, and the policy removed the rows again](live-undo-ignores-current-policy.md) | fixed |
+| [Below cluster version 4, a live restore refused a policy together with one of its purges](policy-with-its-purge-refused.md) | fixed |

@@ -17,6 +17,7 @@ because each call may reach another node, and any node may be rolled back. This 
 | The default time of a live undo | 4 | Refused under a schedule. Without one, all releases take the base's time. |
 | A live restore applies unnamed undone purges | 4 | The command lists the later purges, and refuses if there is such a one. |
 | A policy's ID in a live restore | 4 | Old nodes refused it, in a mixed cluster possibly after the policy's stop. The command now names the policy's purges, as that of 0.9.0 did. |
+| A live restore refuses the purge of a current policy | 4 | [The command checks](live-undo-ignores-current-policy.md). |
 | `observes_writer` | 4 | Refused. `--fence-running-writer` is the take-over of 0.9.0. |
 | `expected_writer_state` | 6 | The command repeats the observation after its question. A refusal would have left no checked take-over on 0.10.0 and 0.11.0. |
 | `allow_missing` | 6 | Refused. |
