@@ -50,7 +50,7 @@ type basePlanner struct {
 func newBasePlanner(writer *ledgerWriter) *basePlanner {
 	planner := &basePlanner{writer: writer, work: writer.newDispatcher()}
 	planner.work.listCandidates, planner.work.prepareAttempt = planner.listReplicas, planner.prepareAttempt
-	planner.work.onSuccess = planner.addRun
+	planner.work.onSuccess, planner.work.mustWait = planner.addRun, planner.isShardBusy
 	// The passes of successive leaders continue each other.
 	planner.losses.PassNumber = uint64(writer.Clock.GetPhysicalTime()) / uint64(uploadIntervalCount*writer.Tuning.LedgerInterval)
 	return planner
@@ -213,7 +213,7 @@ func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 		started = append(started, run.Span.GetKeySpan())
 	}
 	writer := planner.writer
-	for _, span := range subtractSpans(planner.survey.dueSpans, keyspan.Merge(started)) {
+	for _, span := range subtractSpans(planner.extendDueSpans(), keyspan.Merge(started)) {
 		for _, ascending := range divideByBaseAge(span, planner.survey.dueRegions) {
 			for _, part := range planner.divideSpan(ascending) {
 				run := &backuppb.Run{Span: pb.NewSpan(part)}
@@ -223,6 +223,27 @@ func (planner *basePlanner) listRequests() (requests []*backuppb.WorkRequest) {
 	}
 	sortByBaseAge(requests, planner.survey.dueRegions)
 	return requests
+}
+
+// extendDueSpans continues each due span from its expiring bound to the next bound of a shard or hold. A run ends at a row's key,
+// so if each were replaced at its own time, the repository would keep that key after the row's purge.
+func (planner *basePlanner) extendDueSpans() []keyspan.Span {
+	spans := slices.Clone(planner.survey.dueSpans)
+	for _, bound := range planner.survey.expiringBounds {
+		for _, part := range planner.divideSpan(planner.writer.Routes.FindSegment(bound).Span) {
+			if part.ContainsKey(bound) && !bytes.Equal(part.Start, bound) {
+				spans = append(spans, keyspan.Span{Start: bound, End: part.End})
+			}
+		}
+	}
+	return keyspan.Merge(spans)
+}
+
+// isShardBusy reports whether a run of request's shard is in progress. A shard writes one at a time, so that the keys which are
+// due again do not take the rate from those that have waited longer.
+func (planner *basePlanner) isShardBusy(request *backuppb.WorkRequest) bool {
+	span := planner.writer.Routes.FindSegment(request.WriteBase.Span.Start).Span
+	return slices.ContainsFunc(planner.work.active, func(item *workItem) bool { return span.ContainsKey(item.request.WriteBase.Span.Start) })
 }
 
 // divideSpan returns the parts of span whose keys have the same shard and the same holds, in key order.

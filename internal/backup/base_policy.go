@@ -32,6 +32,8 @@ type baseSurvey struct {
 	dueSpans []keyspan.Span
 	// dueRegions divides dueSpans by the timestamp of the newest base, which is zero without one. It is in key order.
 	dueRegions []watermark.Span
+	// expiringBounds has the ends of the dueSpans that are due by age, if the next region has had no base since they became due.
+	expiringBounds [][]byte
 	// baseTimestamp is that of BackupStatus, and coveredThrough the newest time at which all keys are covered.
 	baseTimestamp, coveredThrough uint64
 
@@ -50,6 +52,7 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 		survey.coveredThrough = periods[len(periods)-1].EndTimestamp
 	}
 	survey.baseTimestamp = survey.coveredThrough
+	var previousDueTime hlc.Timestamp // Zero unless the previous region has a base that is due by age.
 	for region := range repository.ListRegions(catalog, keyspan.Span{}) {
 		period, _ := region.FindPeriod(policy.writerID, uint64(hlc.MaxTimestamp))
 		if period.IsRestored() { // Its base is another writer's, which may expire at any time.
@@ -63,6 +66,12 @@ func (policy *basePolicy) surveyCatalog(catalog *backuppb.Catalog) *baseSurvey {
 			survey.dueSpans = append(survey.dueSpans, region.Span)
 			survey.dueRegions = append(survey.dueRegions, watermark.Span{Span: region.Span, Timestamp: hlc.Timestamp(period.Base.GetEndTimestamp())})
 			survey.hasRepeatedGap = survey.hasRepeatedGap || policy.every > 0 && policy.isRepeatedGap(region, period)
+		} else if period.Base.GetEndTimestamp() < uint64(previousDueTime) {
+			survey.expiringBounds = append(survey.expiringBounds, region.Span.Start)
+		}
+		previousDueTime = hlc.Timestamp(period.Base.GetEndTimestamp()).Add(policy.every)
+		if policy.every == 0 || period.Base == nil || previousDueTime > policy.now {
+			previousDueTime = 0
 		}
 	}
 	survey.dueSpans = keyspan.Merge(survey.dueSpans)

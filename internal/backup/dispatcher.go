@@ -33,6 +33,8 @@ type dispatcher struct {
 	listCandidates func(request *backuppb.WorkRequest) []identity.NodeID
 	// mayForward lets any node repeat a failed request, because only this node may be cut off from the candidates.
 	mayForward bool
+	// mustWait, unless it is nil, reports whether request stays in the queue until an active one has ended.
+	mustWait func(request *backuppb.WorkRequest) bool
 	// prepareAttempt, unless it is nil, replaces a request before each attempt.
 	prepareAttempt func(*backuppb.WorkRequest) *backuppb.WorkRequest
 	// onSuccess returns the request that continues the work, or nil.
@@ -87,8 +89,12 @@ func (dispatcher *dispatcher) sendRequests() {
 		return
 	}
 	nodes, loads := dispatcher.service.listActiveNodes(), dispatcher.nodeLoads
-	for index := 0; index < min(len(dispatcher.queue), 16*len(nodes)); index++ {
+	for index, limit := 0, 16*len(nodes); index < min(len(dispatcher.queue), limit); index++ {
 		item, candidates := dispatcher.queue[index], []identity.NodeID(nil)
+		if dispatcher.mustWait != nil && dispatcher.mustWait(item.request) {
+			limit++
+			continue
+		}
 		if dispatcher.listCandidates != nil && (item.err == nil || !dispatcher.mayForward) {
 			candidates = dispatcher.listCandidates(item.request)
 		}

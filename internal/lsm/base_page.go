@@ -11,7 +11,8 @@ import (
 
 // VisitBasePage visits what a backup's base has of the first keys of query: by key and newest first, the rows that are visible
 // at query.Start and the later versions, and then the later range deletes. It ignores query.OlderThan, and returns those keys.
-// visit must not retain its argument.
+// They end with query.Span or at a key that the next page has, never at a deleted one, so a page can exceed query.MaxBytes by
+// the deleted rows that follow it. visit must not retain its argument.
 func (view *View) VisitBasePage(query HistoryQuery, visit func(*rowblock.Record)) (covered keyspan.Span, _ error) {
 	covered = query.Span
 	span := covered.Intersect(keyspan.Span{Start: []byte{0}}) // Only a flush may read a buffer without any bound.
@@ -20,13 +21,10 @@ func (view *View) VisitBasePage(query HistoryQuery, visit func(*rowblock.Record)
 	var key []byte
 	var record rowblock.Record
 	var newerTimestamp hlc.Timestamp
+	isFull := false
 	for entry, readBytes := merger.nextEntry(), 0; entry != nil; entry = merger.nextEntry() {
 		if !bytes.Equal(entry.Key, key) {
-			if readBytes >= query.MaxBytes {
-				covered.End = bytes.Clone(entry.Key)
-				break
-			}
-			key, newerTimestamp = append(key[:0], entry.Key...), query.ReadTimestamp+1
+			key, newerTimestamp, isFull = append(key[:0], entry.Key...), query.ReadTimestamp+1, readBytes >= query.MaxBytes
 		}
 		readBytes += len(entry.Key) + len(entry.Value)
 		if entry.Timestamp >= newerTimestamp || newerTimestamp <= query.Start {
@@ -34,6 +32,10 @@ func (view *View) VisitBasePage(query HistoryQuery, visit func(*rowblock.Record)
 		}
 		newerTimestamp = entry.Timestamp
 		if entry.Timestamp > query.Start || !entry.IsDelete && !firstRead.IsHidden(key, entry.GetOrigin(), entry.Timestamp) {
+			if isFull {
+				covered.End = key
+				break
+			}
 			record = rowblock.Record{Key: key, Value: entry.Value, Origin: entry.GetOrigin(), Commit: entry.Timestamp}
 			if entry.IsDelete {
 				record.Kind = rowblock.Delete

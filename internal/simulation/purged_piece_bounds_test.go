@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // countPurgedPieceBounds purges all rows, and writes the first base before or after their erasure.
@@ -46,5 +44,5 @@ func countPurgedPieceBounds(t *testing.T, isBaseAfterErasure bool) (count int) {
 func TestBaseAfterAPurgeHasNoPurgedKey(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countPurgedPieceBounds(t, true), "a base after the erasure")
-	assert.Zero(knownbug.ExpectFailure(t, "base-stores-purged-keys"), countPurgedPieceBounds(t, false))
+	require.Zero(t, countPurgedPieceBounds(t, false))
 }

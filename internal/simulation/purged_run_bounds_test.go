@@ -6,10 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // countPurgedRunBounds schedules bases of one shard, whose rows take pageInterval each, and purges the rows after their first base.
@@ -38,5 +35,5 @@ func countPurgedRunBounds(t *testing.T, pageInterval time.Duration) (count int) 
 func TestPurgedKeyLeavesTheBoundsOfRunsWithinKeep(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countPurgedRunBounds(t, time.Microsecond), "the first base has one run")
-	assert.Zero(knownbug.ExpectFailure(t, "purged-bound-outlives-keep"), countPurgedRunBounds(t, 250*time.Millisecond))
+	require.Zero(t, countPurgedRunBounds(t, 250*time.Millisecond))
 }

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // countKeysWithoutFirstBase gives each node one shard to read. It returns the number of keys without a base after 1.5 times the duration of that.
@@ -22,5 +19,5 @@ func countKeysWithoutFirstBase(t *testing.T, everySeconds uint64) int {
 func TestRepeatedBasesDoNotDelayKeysWithoutABase(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countKeysWithoutFirstBase(t, 600), "no key is due twice")
-	assert.Zero(knownbug.ExpectFailure(t, "repeated-bases-delay-last-keys"), countKeysWithoutFirstBase(t, 8))
+	require.Zero(t, countKeysWithoutFirstBase(t, 8))
 }
