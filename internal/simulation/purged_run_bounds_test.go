@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // countPurgedRunBounds schedules bases of one shard, whose rows take pageInterval each, and purges the rows after their first base.
@@ -36,4 +40,27 @@ func TestPurgedKeyLeavesTheBoundsOfRunsWithinKeep(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countPurgedRunBounds(t, time.Microsecond), "the first base has one run")
 	require.Zero(t, countPurgedRunBounds(t, 250*time.Millisecond))
+}
+
+// The remaining rows need several runs, so the shard never becomes due as a whole.
+func TestPurgedKeysBesideRemainingRowsLeaveTheBoundsOfRuns(t *testing.T) {
+	t.Parallel()
+	const rowCount, pageInterval, keepSeconds = 40, 100 * time.Millisecond, 24
+	for _, everySeconds := range []uint64{12, 6, 3} {
+		for _, first := range []int{0, 10, 20} {
+			t.Run(fmt.Sprintf("every %d s, purged from row %d", everySeconds, first), func(t *testing.T) {
+				t.Parallel()
+				source, keys := startPacedSource(t, 1, rowCount, pageInterval, 2*time.Second, 20*time.Second)
+				require.Nil(t, source.trySchedule(everySeconds, keepSeconds))
+				require.True(t, source.waitUntil(func() bool { return source.countKeysWithoutBase(keys, 0) == 0 }, time.Minute))
+				purged := keyspan.Span{Start: keys[first], End: keys[first+rowCount/2-1]}
+				require.Nil(t, source.tryWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(purged)}}))
+				source.runFor(2 * keepSeconds * time.Second)
+				for _, run := range source.listBaseRuns() {
+					require.False(t, purged.ContainsKey(run.Span.GetStart()), "a run starts at the purged key %q", run.Span.GetStart())
+				}
+				source.requireExactFiles()
+			})
+		}
+	}
 }
