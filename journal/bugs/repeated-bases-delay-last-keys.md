@@ -9,7 +9,7 @@ State: fixed
 **Cause:** Each published run became due again by itself, and got its own request. A node serves four requests in turn, so the keys without a base had a quarter of its rate.
 
 **Fix:** A shard has one request in progress at a time, and a continuation precedes its other requests. Those stay in the queue, so one that always fails does not starve the rest.
-On real processes, the scenario was then restorable after 130 s.
+On real processes, the scenario was then restorable after 130 s, and stayed so.
 
 **Test:** `TestRepeatedBasesDoNotDelayKeysWithoutABase` in `internal/simulation`. Without the fix, 210 of its 400 keys have no base.
 
