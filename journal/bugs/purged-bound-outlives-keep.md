@@ -12,6 +12,9 @@ State: partly fixed
 **Fix:** A span that is due by age is requested through the next bound of a shard or hold. The new runs end at [keys that they can see](base-stores-purged-keys.md).
 The extension applies only if the following keys have had no base since the span became due. Otherwise a key that always fails would make the rest of its shard be written continuously.
 
+On real processes, a shard of 200 rows and six runs had no purged key 380 s after the purge, where the tester had found 6.
+With 500 rows the scenario did not reach its purge: the saturated node took longer than `--keep` for one base.
+
 Widening a run on the writing node was rejected by reading: a leader of 0.12.0 would continue it with an inverted span.
 
 **What is left:**
