@@ -742,3 +742,6 @@
 | [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | open |
 | [On nodes of 0.9.0, a live restore undid a current policy's purge, and the policy removed the rows again](live-undo-ignores-current-policy.md) | fixed |
 | [Below cluster version 4, a live restore refused a policy together with one of its purges](policy-with-its-purge-refused.md) | fixed |
+| [A base that followed a purge stored purged keys](base-stores-purged-keys.md) | fixed |
+| [Scheduled bases repeat a purged key as the bound of their runs](purged-bound-outlives-keep.md) | partly fixed |
+| [Repeated bases of a shard's first keys delayed the first base of its last keys](repeated-bases-delay-last-keys.md) | fixed |
