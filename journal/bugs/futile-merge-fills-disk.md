@@ -1,0 +1,12 @@
+# A merge of tables that cannot fit is repeated for ever, and takes the whole reserve each time
+
+State: open
+
+**Found by:** a model tester of the fixes for full disks. It predates them.
+
+**How it showed:** A shard had 90 MiB in four or five tables, on volumes with 72 MiB left (reserve: 75 MiB). Every two seconds the node wrote about 69 MiB, failed and started again: 1.6 GiB in 40 s.
+Up to 42 of 164 point deletes were refused. With 120 MiB left, it wrote 2 MiB and refused none.
+
+**Cause:** The size-tiered choice ignored the free space, and the scheduler repeated it one sweep after `ENOSPC`. The fix of [futile-rewrites-keep-disk-full](futile-rewrites-keep-disk-full.md) covered only reclamations.
+
+**Test:** `TestMergeOfTablesThatDidNotFitIsNotRepeatedInEachSweep` in `internal/store`.
