@@ -55,9 +55,25 @@ func (view *View) copyTombstones(position *CopyPosition, maxBytes int) []byte {
 			position.TombstoneTimestamp, remaining = next.Commit-1, remaining[:index]
 			break
 		}
-		byteCount += tombstoneOverheadBytes + len(next.Span.Start) + len(next.Span.End)
+		byteCount += estimateCopiedBytes(next)
 	}
 	return tombstone.AppendEncoded(nil, remaining)
+}
+
+func estimateCopiedBytes(copied tombstone.Tombstone) int {
+	return tombstoneOverheadBytes + len(copied.Span.Start) + len(copied.Span.End)
+}
+
+// EstimateTombstoneBytes returns what the chunk's tombstones count towards the maxBytes of ReadCopy.
+func (chunk CopyChunk) EstimateTombstoneBytes() (byteCount int) {
+	if len(chunk.Tombstones) == 0 {
+		return 0
+	}
+	tombstones, _ := tombstone.Decode(chunk.Tombstones) // AddCopy reports a malformed chunk.
+	for _, copied := range tombstones {
+		byteCount += estimateCopiedBytes(copied)
+	}
+	return byteCount
 }
 
 func (view *View) copyVersions(position *CopyPosition, maxBytes int) (records []byte, isComplete bool, _ error) {

@@ -147,10 +147,16 @@ func (service *Service) prepareVoter(id identity.ShardID) *pb.Error {
 	if erasedThrough := extended.GetLowestBelow(service.GetWatermarks()); erasedThrough != hlc.MaxTimestamp && !id.IsSystem() {
 		return newConflict("node %d has erased shard %d through %d, which is below the watermark of the next shard", service.NodeID, id, erasedThrough)
 	}
+	disk := service.Store.Disk
+	// BEGIN writes the target's tombstones to the manifest again.
+	if byteCount, _ := machine.GetTree().EstimateTombstoneBytes(); disk.IsFull() && byteCount > max(disk.GetCompactionSpace(), maxReserveTombstoneBytes) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL,
+			"node %d has no space to rewrite the %d bytes of range tombstones of shard %d", service.NodeID, byteCount, id)
+	}
 	if !machine.GetTree().HasKeysPastEnd() {
 		return nil
 	}
-	if disk := service.Store.Disk; !service.trimming[id] {
+	if !service.trimming[id] {
 		if tableBytes := machine.GetTree().GetStats().TableBytes; disk.IsFull() && tableBytes > disk.GetCompactionSpace() {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "node %d has no space to rewrite the %d bytes of shard %d", service.NodeID, tableBytes, id)
 		}

@@ -27,6 +27,9 @@ const (
 	// maxReserveCopyBytes is what the merge of a purged bound may copy to a disk below its reserve, apart from its last chunk.
 	// After a cancellation, the source splits off its history too.
 	maxReserveCopyBytes = defaultChunkBytes / 2
+	// From maxReserveTombstoneBytes on, no tombstones are copied to such a disk. They precede the rows, so the first chunk
+	// of a source that has more reaches this limit, and the attempt copies nothing.
+	maxReserveTombstoneBytes = defaultChunkBytes
 	// drainDuration is how long a shard refuses cross-shard writes after each poll for the unresolved ones.
 	drainDuration = 2 * maxPollInterval
 	// A step that waits for a condition polls it at a growing interval. The merge is cancelled after stepTimeout, or
@@ -47,6 +50,8 @@ type target struct {
 	removesBound bool
 	// copiedRowBytes sums the records of the chunks that have a readable version.
 	copiedRowBytes int
+	// copiedTombstoneBytes sums the estimates of the chunks' tombstones.
+	copiedTombstoneBytes int
 	// cursor is the position after the last applied chunk.
 	cursor                    *mergepb.Cursor
 	passCount, passChunkCount int
@@ -246,7 +251,9 @@ func (target *target) copyChunk() {
 	target.callSource(state.Descriptor.End, &mergepb.LeaderRequest{Read: read, TargetGaps: target.describeGaps(state)}, func(response *mergepb.Response) {
 		voterRefusal := compareVoterCounts(state.Descriptor, state.Merge.GetSource())
 		step := response.Step
-		hasRows := (lsm.CopyChunk{Records: step.GetRecords()}).HasReadableVersion(hlc.Timestamp(response.Cursor.GetGcThreshold()))
+		chunk := lsm.CopyChunk{Tombstones: step.GetTombstones(), Records: step.GetRecords()}
+		target.copiedTombstoneBytes += chunk.EstimateTombstoneBytes()
+		hasRows := chunk.HasReadableVersion(hlc.Timestamp(response.Cursor.GetGcThreshold()))
 		if hasRows {
 			target.copiedRowBytes += len(step.Records)
 		}
@@ -257,6 +264,9 @@ func (target *target) copyChunk() {
 			target.abandonMerge(response.Error)
 		case voterRefusal != nil && hasRows:
 			target.abandonMerge(voterRefusal)
+		case len(step.Tombstones) > 0 && target.copiedTombstoneBytes >= maxReserveTombstoneBytes && target.leader.HasFullDisk():
+			target.abandonMerge(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL,
+				"the source has at least %d bytes of range tombstones, and a replica of the target has a full disk", target.copiedTombstoneBytes))
 		case step.Kind == shardpb.MergeStep_KIND_FINISH:
 			target.finishMerge(step)
 		case len(step.Tombstones)+len(step.Records) == 0:

@@ -168,8 +168,8 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, bounda
 	isAtHoldBounds, refusingFlags := replica.state.GCPolicy.HasHoldBounds(keys), diskFlags
 	if isAtHoldBounds {
 		refusingFlags = flagNoWrites
-	} else if mark := replica.state.Boundary.GetPurgeTimestamp(); mark != 0 && mark <= uint64(replica.state.GCThreshold) {
-		refusingFlags = flagNoPointDeletes | flagNoWrites // Erasure waits for the merge that follows this split.
+	} else if replica.maySplitUseReserve() {
+		refusingFlags = flagNoPointDeletes | flagNoWrites
 	}
 	if replica.HasFullDisk() && (replica.host.diskFlags&refusingFlags != 0 || !replica.leadership.hasQuorumWithSpace(refusingFlags, false)) {
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot split: its leader or its quorum has a full disk", replica.shardID))

@@ -38,3 +38,12 @@ func (replica *Replica) HasFullDisk() bool {
 func (replica *Replica) HasDiskBelowReservations() bool {
 	return replica.leadership != nil && replica.leadership.findFullNode(flagNoPointDeletes|flagNoWrites) != 0
 }
+
+// maySplitUseReserve reports whether erasure waits for the merge that follows a split, and the shard has few tombstones.
+// A split writes all of those to the manifest again.
+func (replica *Replica) maySplitUseReserve() bool {
+	const maxTombstoneBytes = 1 << 20 // Half of the smallest reservation for the log.
+	mark := replica.state.Boundary.GetPurgeTimestamp()
+	tombstoneBytes, _ := replica.machine.GetTree().EstimateTombstoneBytes()
+	return mark != 0 && mark <= uint64(replica.state.GCThreshold) && tombstoneBytes <= maxTombstoneBytes
+}
