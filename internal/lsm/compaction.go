@@ -44,7 +44,9 @@ type PlanOptions struct {
 	// if that writes at most MaxReclamationBytes.
 	MinReclaimedFraction float64
 	MaxReclamationBytes  int64
-	// IsDiskFull puts those rewrites first. Otherwise they come last.
+	// HasSpaceLimit applies MaxReclamationBytes to all plans except erasures.
+	HasSpaceLimit bool
+	// IsDiskFull puts the rewrites of single tables first. Otherwise they come last.
 	IsDiskFull bool
 	// FanIn is the number of tables of one size that are merged into one, or zero for the default.
 	// A higher one writes less, and makes cold reads slower. Only benchmarks set it: see journal/cold-reads.md.
@@ -71,8 +73,6 @@ type Compaction struct {
 	cleanTables []liveTable
 	// readThreshold is zero unless the plan applies PlanOptions.ReadThreshold.
 	readThreshold hlc.Timestamp
-	// isReclamation is set if selectReclamation has returned the inputs.
-	isReclamation bool
 }
 
 // PlanCompaction returns nil if no compaction is needed or one is running. It does no I/O.
@@ -98,7 +98,6 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 	}
 	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
 	compaction.IsErasure, compaction.readThreshold = priority != fullDiskPriority && view.needsErasure(options), readThreshold
-	compaction.isReclamation = priority == fullDiskPriority || priority == 0
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
 	}
@@ -140,28 +139,45 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	}
 	// A full disk may have room only for the output of single tables.
 	if fraction := float64(garbageBytes) / float64(totalBytes); !options.IsDiskFull &&
-		(fraction >= maxToleratedGarbageFraction || fraction >= maxGarbageFraction && !options.ToleratesGarbage) {
+		(fraction >= maxToleratedGarbageFraction || fraction >= maxGarbageFraction && !options.ToleratesGarbage) &&
+		current.mayMergeFit(oldTables, options) {
 		return oldTables, defaultFanIn * fraction / maxGarbageFraction
 	}
-	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.
-	var newerBytes int64
 	fanIn := cmp.Or(options.FanIn, defaultFanIn)
 	if options.IsErasureImminent {
 		fanIn *= 2
 	}
+	// Merge from the oldest table that the newer ones outweigh fanIn-1 times, and with which the output fits.
+	var newerBytes int64
+	var candidates [][]liveTable
 	for index, live := range slices.Backward(current.tables) {
 		if len(current.tables)-index >= fanIn && int64(fanIn-1)*live.spanBytes <= newerBytes+newerBytes/4 {
-			inputs = current.tables[index:]
+			candidates = append(candidates, current.tables[index:])
 		}
 		newerBytes += live.spanBytes
 	}
-	if inputs == nil {
-		inputs = current.selectExcessRuns(options)
+	if candidates == nil {
+		if excess := current.selectExcessRuns(options); excess != nil {
+			candidates = append(candidates, excess)
+		} else if index := slices.IndexFunc(current.tables, liveTable.lacksID); index >= 0 && !options.IsDiskFull {
+			candidates = append(candidates, current.tables[index:index+1])
+		}
 	}
-	if index := slices.IndexFunc(current.tables, liveTable.lacksID); inputs == nil && index >= 0 && !options.IsDiskFull {
-		inputs = current.tables[index : index+1]
+	for _, candidate := range slices.Backward(candidates) {
+		if inputs = limitMergeInputs(candidate, fanIn); current.mayMergeFit(inputs, options) {
+			return inputs, float64(len(current.tables))
+		}
 	}
-	return limitMergeInputs(inputs, fanIn), float64(len(current.tables))
+	return nil, 0
+}
+
+// mayMergeFit is mayOutputFit for all live bytes of inputs, if options.HasSpaceLimit.
+func (current *version) mayMergeFit(inputs []liveTable, options PlanOptions) bool {
+	var liveBytes int64
+	for _, live := range inputs {
+		liveBytes += live.file.FileBytes - live.garbageBytes
+	}
+	return !options.HasSpaceLimit || current.mayOutputFit(inputs, liveBytes, options)
 }
 
 // limitMergeInputs returns as many adjacent tables as maxMergeEntryBytes permits, and at least fanIn. Of
@@ -262,7 +278,7 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	outputs, err := builder.buildTable(openGarbageFilter(input, base.deleteThreshold, others), compaction.isCancelled)
 	if err != nil {
-		if compaction.isReclamation && !compaction.IsErasure && builder.writer != nil {
+		if !compaction.IsErasure && builder.writer != nil {
 			base.failedOutputBytes.Store(makeReclamationKey(compaction.inputs), builder.writer.GetWrittenBytes())
 		}
 		return err

@@ -160,7 +160,7 @@ func (live liveTable) getReclaimedFraction(shadowedBytes int64, options PlanOpti
 	return float64(reclaimedBytes) / float64(live.file.FileBytes)
 }
 
-// reclamationKey identifies the inputs that selectReclamation has returned for one version.
+// reclamationKey identifies the inputs of a plan for one version.
 type reclamationKey struct {
 	firstFile  *tableFile
 	tableCount int

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // The fourth table makes a merge of tables due on a disk that has 4 MiB, which is above its reservations.
@@ -39,5 +38,11 @@ func TestMergeOfTablesThatDidNotFitIsNotRepeatedInEachSweep(t *testing.T) {
 		return nil
 	})
 	cluster.world.RunFor(2 * time.Minute)
-	assert.Less(knownbug.ExpectFailure(t, "futile-merge-fills-disk"), tableCount, 10, "only checkpoints may create tables")
+	assert.Less(t, tableCount, 10, "only checkpoints may create tables")
+
+	tree := node.store.shardsByID[testShardID].replica.GetMachine().GetTree()
+	require.GreaterOrEqual(t, tree.GetStats().TableCount, 4)
+	require.NoError(t, node.fileSystem.Remove("/data/filler"))
+	cluster.world.RunFor(time.Minute)
+	assert.Less(t, tree.GetStats().TableCount, 4, "the merge runs once its output fits")
 }

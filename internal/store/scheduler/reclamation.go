@@ -92,7 +92,7 @@ func (scheduler *Scheduler) getSpaceOptions() lsm.PlanOptions {
 	state := &scheduler.compactions
 	options := lsm.PlanOptions{
 		ToleratesGarbage: !state.isSpaceNeeded, IsDiskFull: scheduler.Disk.IsFull(), MinReclaimedFraction: cheapGarbageFraction,
-		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0),
+		MaxReclamationBytes: max(scheduler.Disk.GetCompactionSpace()-state.runningBytes, 0), HasSpaceLimit: true,
 	}
 	if options.IsDiskFull {
 		options.MinReclaimedFraction = fullDiskGarbageFraction
