@@ -96,7 +96,7 @@ func (ratio *deleteRatio) getFraction() float64 {
 }
 
 // selectReclamation returns the table with the most garbage for its size, or else all tables that reach the GC threshold
-// if enough of their bytes are shadowed, or else the result of selectShadowedTable.
+// if enough of their bytes are shadowed, or else the result of selectShadowedTable or selectTableOfSplit.
 // outputBytes estimates the result, and is at most options.MaxReclamationBytes.
 func (current *version) selectReclamation(options PlanOptions) (inputs []liveTable, outputBytes int64) {
 	bestFraction := options.MinReclaimedFraction
@@ -119,9 +119,25 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 		return oldTables, mergedBytes
 	}
 	if inputs == nil {
-		return current.selectShadowedTable(oldTables, options)
+		inputs, outputBytes = current.selectShadowedTable(oldTables, options)
+	}
+	if inputs == nil && options.IsDiskFull && current.needsErasure(options) && !current.mayMergeFit(oldTables, options) {
+		return current.selectTableOfSplit(oldTables, options)
 	}
 	return inputs, outputBytes
+}
+
+// selectTableOfSplit returns one of oldTables that has keys outside the span, which an erasure cannot revise and would merge with
+// all others like it. No other shard still uses the table, so its rewrite returns the space that it takes.
+func (current *version) selectTableOfSplit(oldTables []liveTable, options PlanOptions) (inputs []liveTable, outputBytes int64) {
+	for index, live := range oldTables {
+		single, liveBytes := oldTables[index:index+1], live.file.FileBytes-live.garbageBytes
+		if !current.span.ContainsSpan(live.file.Span) && current.engine.manifest.GetReferenceCount(live.file.number) == 1 &&
+			current.mayOutputFit(single, liveBytes, options) {
+			return single, liveBytes
+		}
+	}
+	return nil, 0
 }
 
 // selectShadowedTable is selectReclamation for one of oldTables whose garbage includes overwritten and point-deleted

@@ -12,22 +12,41 @@ import (
 	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-// The first shard shares tables of 6 MiB since the split. One disk has less space than that, and more than its reservations.
-func TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 1, func(parameters *parameters) {
-		configureAutomaticMerges(parameters)
-		parameters.historyDuration, parameters.erasureDeadline, parameters.splitBytes = 2*time.Second, 40*time.Second, 64<<20
-	})
-	for index := range 96 { // Each table has keys on both sides of the bound.
-		require.Nil(t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{
+func configureSharedTables(parameters *parameters) {
+	configureAutomaticMerges(parameters)
+	parameters.historyDuration, parameters.erasureDeadline, parameters.splitBytes = 2*time.Second, 40*time.Second, 64<<20
+}
+
+// splitLargeTables gives the first shard 6 MiB in tableCount tables that have keys on both sides of the returned bound.
+// The last disk then has less space than that, and more than its reservations.
+func (scenario *scenario) splitLargeTables(tableCount int) (key []byte) {
+	const rowCount = 96
+	for index := range rowCount {
+		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{Mutations: []*pb.Mutation{
 			{Key: fmt.Appendf(makeKey(1), "/%02d", index), Value: scenario.drawPadding(fullDiskRowBytes)},
 			{Key: fmt.Appendf(makeKey(9), "/%02d", index), Value: scenario.drawValue()},
 		}}))
+		if (index+1)%(rowCount/tableCount) == 0 {
+			scenario.runFor(scenario.erasureDeadline)
+		}
 	}
-	scenario.runFor(scenario.erasureDeadline)
-	scenario.splitAtNewRow()
+	key = scenario.splitAtNewRow()
 	scenario.fillBelowReserve(18, scenario.machines[founderCount-1])
+	return key
+}
+
+func TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime(t *testing.T) {
+	runScenario(t, configureSharedTables, func(scenario *scenario) {
+		key := scenario.splitLargeTables(3)
+		scenario.requireKeyErasure(scenario.purgeKeys(3, 4), key, scenario.runBriefly)
+		scenario.removeFillers(scenario.machines[founderCount-1])
+	})
+}
+
+func TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, configureSharedTables)
+	scenario.splitLargeTables(1)
 	receipt := scenario.purgeKeys(3, 4)
 	scenario.runFor(2 * scenario.erasureDeadline)
 	described := scenario.describeErasure(receipt)

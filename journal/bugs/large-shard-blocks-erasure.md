@@ -1,6 +1,6 @@
 # After a split, a node with less free space than the shard's tables stops erasure
 
-State: open
+State: partly fixed
 
 **Found by:** a model tester of the fixes for full disks. It predates them.
 
@@ -11,4 +11,14 @@ At the default `--split-size`, that needs a volume under about 30 GiB, by the fo
 **Cause:** Erasure cannot revise a shared table in place (`isOwn`), so it rewrites the whole shard into one output, fails with `ENOSPC`, and repeats that every two seconds. Each table would fit alone.
 `prepareVoter` refuses the merge of the bound for the same reason.
 
-**Test:** `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` in `internal/simulation`.
+Reclamation already rewrote such tables one at a time, but only if at least 4% of one belonged to the other part.
+
+**Fix:** If an erasure is due on a full disk and its tables do not fit together, each that has keys outside the shard is first rewritten alone, once no other shard uses it. Each rewrite returns its space,
+and the erasure then revises the tables in place. On real processes the purge was erased after 34 s if the row was the bound, and after 35 s if not (one run each).
+
+**Still open:** A single such table that exceeds the space for compactions. By reading, so is any other erasure that must merge more than fits, as for scattered point deletes. It is still repeated every two seconds,
+and the receipt does not name the disk. A fix would have to free a table in parts, or revise one that has the keys of another shard. That was not attempted.
+
+**Cost:** The same bytes as the one large rewrite, at the priority of a reclamation. No format changes.
+
+**Tests:** `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` in `internal/simulation`. `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` is expected to fail.
