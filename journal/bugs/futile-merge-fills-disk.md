@@ -12,6 +12,8 @@ Up to 42 of 164 point deletes were refused. With 120 MiB left, it wrote 2 MiB an
 **Fix:** Every plan except an erasure now passes the check of reclamations: both the estimate of its output, and the length that a failed attempt has reached, must fit in the space for compactions.
 That also holds just above the reserve. If the largest merge does not fit, a smaller one of newer tables is chosen. The periodic check of space plans the shard again.
 
+On real processes the node wrote 2 MiB in 40 s and refused none of 147 point deletes, like the control (one run each).
+
 **Limit:** An erasure that does not fit is still repeated: see [large-shard-blocks-erasure](large-shard-blocks-erasure.md).
 
 **Cost:** The estimate includes overwritten rows, so a merge that would just have fitted may wait. Reclamations count those rows as before. No format changes.

@@ -12,6 +12,8 @@ The merge copied all of them. In four runs, the lowest usable space was 472 KiB 
 **Fix:** While a replica of the target has a full disk, the merge is cancelled before it logs the chunk with which its tombstones reach 512 KiB. They precede the rows, so such an attempt copies nothing.
 A full voter refuses `BEGIN` if the target's tombstones exceed both 512 KiB and its space for compactions. The split uses the reserve only with at most 1 MiB of tombstones.
 
+On real processes nothing was refused, and the lowest usable space was 19 and 15 MiB (two runs), against 18 MiB in the control.
+
 **Rejected, on paper:** Counting the source's seals and stored results, of at most 8 MiB. Every busy shard has results, so one full disk would again keep its bound.
 
 **Tests:** `TestMergeOfAPurgedBoundCopiesNoLargeTombstonesToFullDisks` and `TestPurgedBoundRewritesNoLargeTombstonesOnFullDisks` in `internal/simulation`.
