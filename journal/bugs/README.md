@@ -745,3 +745,6 @@
 | [A base that followed a purge stored purged keys](base-stores-purged-keys.md) | fixed |
 | [Scheduled bases repeat a purged key as the bound of their runs](purged-bound-outlives-keep.md) | partly fixed |
 | [Repeated bases of a shard's first keys delayed the first base of its last keys](repeated-bases-delay-last-keys.md) | fixed |
+| [A merge of tables that cannot fit is repeated for ever, and takes the whole reserve each time](futile-merge-fills-disk.md) | fixed |
+| [After a split, a node with less free space than the shard's tables stops erasure](large-shard-blocks-erasure.md) | partly fixed |
+| [The merge of a purged bound copies range tombstones into the reserve](merge-copies-tombstones-into-reserve.md) | fixed |
