@@ -34,10 +34,12 @@ On real processes, 3 of 80 trials had the key before, and 0 of 80 after.
 - With a repository, the expirer copies the step to `Attachment.cleared` if the lagging shard is behind the oldest file, and replaces it only in its next pass: 6 of 30 seeds.
   An attempt copied only the lowest watermark, which left no key. But one hold or absent node would then make all later receipts name the repository, so it was undone.
   Waiting for the next pass would let a failing repository delay `erased`.
+- One bound, if the merged shard [merges again](later-merge-keeps-bound.md) with one that is past the purge while a node is down.
 - By reading, the replicas remember the levelling record only in memory, so the key can stay if all of them restart between that record and their next report.
 
 **Test:** `TestStoredWatermarksKeepNoDeletedBound` and `TestWatermarkStepAtAMergedBoundIsErasedBeforeItsPurge` in `internal/simulation`.
 `TestOverdueBoundsLeaveTheStoredWatermarks` and `TestAttachmentKeepsNoWatermarkStepAtAMergedBound` are expected to fail.
 
 **Cost:** If the merged shard has a step, the system history starts only after the round that levels it. The mean time of erasure in the runs above changed by less than 0.2 s.
+If an absent node keeps the step, that whole history follows its return, and [the erasure can be late](absent-node-delays-erasure.md): 26 to 28 s more with `--history 20s`, and by calculation 4.5 hours with the defaults.
 Receipts expire later while a shard between the same bounds of holds lags; that was not measured. No format changes.

@@ -23,8 +23,13 @@ Widening a run on the writing node was rejected by reading: a leader of 0.12.0 w
   In the simulation that was at most 1 s. By reading, an interrupted request can make it `--every`.
 - If one shard's base outlasts `--every`, its first keys are due again before its last have been published. The bounds of those requests can repeat indefinitely.
   Left to try: extend each attempt rather than each plan, and drop the queued requests that a finished run covers.
+- A shard starts at a row's key, and the previous shard has the newer base. The row is purged, and its erasure removes the bound. The next base still starts at that key, so it stays for up to `--every` beyond `--keep`.
+  A model tester of the later fixes for bases found that on real processes, in 2 of 2 runs: the previous shard had no quorum for 15 s as the schedule began, with `--every 130s --keep 260s`.
+  The base was written 90 s after the purge, when the receipt was `erased`, and remained after the receipt had dropped the repository at about 265 s. The control without the outage had no such file.
+  `extendDueSpans` and `surveyCatalog` extend a due span only forwards, and `divideByBaseAge` cuts at the same key if both sides are due. No fix caused it: at `6eb0c2a0`, both sides repeat the key in every round.
+  No fix was attempted, for lack of time. Left to try: also extend such a span backwards to its shard's start, if those keys have had no base since it became due, and do not divide it there.
 
 **Tests:** `TestPurgedKeyLeavesTheBoundsOfRunsWithinKeep` and `TestPurgedKeysBesideRemainingRowsLeaveTheBoundsOfRuns` in `internal/simulation`, which find 8 to 17 such runs without the fix.
-`TestPurgedKeysLeaveTheBoundsOfAShardWhoseBaseOutlastsEvery` is expected to fail.
+`TestPurgedKeysLeaveTheBoundsOfAShardWhoseBaseOutlastsEvery` and `TestLaterBasesOmitThePurgedBoundOfAShard` are expected to fail.
 
 **Cost:** The later keys of a shard can get their next base before they are due. No format changes.

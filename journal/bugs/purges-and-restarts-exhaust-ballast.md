@@ -20,6 +20,7 @@ It counts each append against that, because a catch-up is faster than the measur
 The follower now falls behind sooner, which showed a sibling: below the log's reservation it discarded its tables for a snapshot that still could not fit. It now counts that deficit.
 
 On real processes, all 90 starts succeeded in the tester's default case, its control, its case of large purges (twice), and that case with three full disks.
+With three full disks, [the earlier reproduction](restarts-exhaust-ballast.md) still fails in about two runs of five, so this fix covers only a follower that its quorum does not need.
 So did 450 starts after 18,000 purges, with 692 KiB left after 100 and 676 KiB at the end.
 
 **Failed attempts:**

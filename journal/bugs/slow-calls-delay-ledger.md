@@ -28,6 +28,7 @@ Two further steps were not built. A handover without the 3 s wait would restrict
 and `TestLedgerCatchesUpAfterASlowCall` in `internal/simulation`. `TestLedgerKeepsItsBoundIfSlowCallsFollowAHandover` is expected to fail.
 
 **Cost:** Under a schedule, an idle cluster appends every 2 s instead of every 8 to 10 s, as one with frequent purges did already. Each append is four requests and two writes of the directory, and checkpoints follow sooner.
+A take-over whose requests take about 2 s or more [no longer fences an idle writer that runs](slow-take-over-never-fences.md).
 A recovery from disks that were rolled back by a few seconds more often finds its directory older than the ledger, so that a span waits for its new base.
 `TestChangeFilesCoverTwoSuccessorsThatHaveNoBase` met that case on 9 of 40 seeds instead of 1, and now waits for the ledger first.
 A model tester found that the old test demanded more than the manual promises, and that the wait loses the case of a current directory, which `TestChangeFilesCoverASuccessorWhoseDirectoryIsCurrent` restores.

@@ -1,6 +1,6 @@
 # A reader with slow requests never finished loading the ledger of a running writer
 
-State: fixed
+State: partly fixed
 
 **Found by:** a model tester of the fix of [slow-calls-delay-ledger](slow-calls-delay-ledger.md), which extended it to idle writers. Release 0.12.0 has it under frequent purges.
 
@@ -11,6 +11,9 @@ State: fixed
 **Fix:** Above `head`, each round reads twice as many segments as the last, concurrently, and applies them up to the first that is missing.
 Stopping just above `head` would be unsafe: it is only a lower bound, which a delayed writer can lower.
 
+**What is left:** The load finishes, but a take-over by such a reader [never fences the writer](slow-take-over-never-fences.md). No fix was attempted.
+
 **Test:** `TestLoadFinishesIfTheWriterAppendsDuringEachRoundTrip` in `internal/backup/repository`, which failed before the fix. The reproduction answered in 23 s, with an idle writer and with a purge each second.
+`TestSlowTakeOverFencesAnIdleRunningWriter` in `internal/simulation` is expected to fail.
 
 **Cost:** None if `head` is current. Otherwise up to as many further requests as there are segments above it, plus one.
