@@ -30,9 +30,13 @@ func (restore *restoreCommand) extractPolicyIDs(ctx context.Context, runner *imp
 		if _, isPurgeID := shardpb.ParsePurgeID(reference); isPurgeID {
 			purge, err = runner.Cluster.GetPurge(ctx, reference)
 		}
-		if slices.Contains(policyIDs, reference) || slices.Contains(policyIDs, purge.GetPolicyId()) {
+		switch {
+		case slices.Contains(policyIDs, reference):
 			continue
-		} else if purge != nil {
+		case slices.Contains(policyIDs, purge.GetPolicyId()):
+			restore.expandedPurgeIDs = append(restore.expandedPurgeIDs, reference)
+			continue
+		case purge != nil:
 			_, err = runner.CheckTarget(ctx, &importer.UndoTarget{Purges: []*pb.Purge{purge}})
 		}
 		if err != nil {
@@ -70,6 +74,12 @@ func (restore *restoreCommand) expandPolicies(ctx context.Context, runner *impor
 		planned.Source.UndonePurges = slices.Compact(purgeIDs)
 		if count := len(planned.Source.UndonePurges); count > pb.MaxUndonePurgeCount {
 			return newInputError("--undo names at least %d purges, above the limit of %d", count, pb.MaxUndonePurgeCount)
+		}
+	}
+	for _, purgeID := range restore.expandedPurgeIDs {
+		if !slices.Contains(planned.Source.UndonePurges, purgeID) {
+			return newInputError("purge %s covers no key of the span, or committed before timestamp %d; --at must precede a purge to undo it",
+				purgeID, planned.Source.Timestamp)
 		}
 	}
 	return nil

@@ -26,6 +26,8 @@ type restoreCommand struct {
 	isDrill, fencesRunningWriter                      bool
 	// expandedPolicyIDs are the policies of --undo whose purges the command lists itself. source then lacks them.
 	expandedPolicyIDs []string
+	// expandedPurgeIDs are the purges of those policies that --undo names too. source also lacks them.
+	expandedPurgeIDs []string
 }
 
 func newBackupRestoreCommand(app *app) *cobra.Command {

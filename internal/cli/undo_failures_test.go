@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/cli/importer"
 	"github.com/wilvane/tidemark/internal/local"
 )
 
@@ -117,6 +118,30 @@ func (undo *policyUndo) failLedger() commandResult {
 	return undo.runAsTenant(undo.unmountRepository)
 }
 
+// failSecondBatch is failLoad for an import, to which no rate limit applies. The import reads a pipe, whose second batch follows the revocation.
+func (undo *policyUndo) failSecondBatch() commandResult {
+	lines := strings.SplitAfter(strings.TrimSuffix(readTestFile(undo.t, undo.exportPath), "\n"), "\n")
+	header, rows, footer := lines[0], lines[1:len(lines)-1], lines[len(lines)-1]
+	firstBatch := slices.Repeat(rows, importer.FirstBatchRowCount/len(rows)+1)[:importer.FirstBatchRowCount]
+	arguments := slices.Concat(undo.arguments, []string{"--user", "app"}, undo.globalArguments)
+	arguments[slices.Index(arguments, undo.exportPath)] = "-"
+	reader, writer := io.Pipe()
+	results := make(chan commandResult, 1)
+	go func() {
+		var stderr bytes.Buffer
+		exitCode := Run(arguments, reader, io.Discard, &stderr)
+		_ = reader.Close()
+		results <- commandResult{exitCode: exitCode, stderr: stderr.String()}
+	}()
+	_, err := io.WriteString(writer, header+strings.Join(firstBatch, ""))
+	require.NoError(undo.t, err)
+	undo.waitUntil(func() bool { return len(results) > 0 || len(undo.listUndoneIDs()) == len(undo.listPurgeRecords("a/")) })
+	undo.revokeWrite("--prefix", "a/")
+	_, _ = io.WriteString(writer, strings.Join(rows, "")+footer) // The import may have failed in its first batch.
+	require.NoError(undo.t, writer.Close())
+	return <-results
+}
+
 func (undo *policyUndo) failLoad() commandResult {
 	results := make(chan commandResult, 1)
 	go func() {
@@ -152,7 +177,8 @@ func TestFailedUndoKeepsItsHoldsAndNamesItsMarks(t *testing.T) {
 		{"first mark", []string{"purge", "import", "backup"}, (*policyUndo).failFirstMark, false, false},
 		{"later mark", []string{"purge", "import"}, (*policyUndo).failLaterMark, false, true}, // A restore has one request for all marks.
 		{"ledger", []string{"purge", "import", "backup"}, (*policyUndo).failLedger, false, false},
-		{"load", []string{"purge", "import"}, (*policyUndo).failLoad, false, true},
+		{"load", []string{"purge"}, (*policyUndo).failLoad, false, true},
+		{"load", []string{"import"}, (*policyUndo).failSecondBatch, false, true},
 		{"last file", []string{"import", "backup", drill, takeOver}, (*policyUndo).failLastFile, false, true},
 	} {
 		for _, command := range test.commands {

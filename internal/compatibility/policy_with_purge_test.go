@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
 )
 
 func TestLiveUndoOfPolicyAndItsPurgeAtClusterVersion3(t *testing.T) {

@@ -738,7 +738,7 @@
 | [An interrupted restore of a cluster exited with "not applied", and completed](interrupted-restore-exits-unapplied.md) | fixed |
 | [A purge name in the form of a policy ID made an undo return the policy's rows](name-read-as-policy-id.md) | fixed |
 | [A policy kept purging during a tenant's undo, which lost those rows](policy-runs-during-copy.md) | fixed |
-| [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
+| [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | partly fixed |
 | [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | open |
 | [On nodes of 0.9.0, a live restore undid a current policy's purge, and the policy removed the rows again](live-undo-ignores-current-policy.md) | fixed |
 | [Below cluster version 4, a live restore refused a policy together with one of its purges](policy-with-its-purge-refused.md) | fixed |
@@ -748,3 +748,9 @@
 | [A merge of tables that cannot fit is repeated for ever, and takes the whole reserve each time](futile-merge-fills-disk.md) | fixed |
 | [After a split, a node with less free space than the shard's tables stops erasure](large-shard-blocks-erasure.md) | partly fixed |
 | [The merge of a purged bound copies range tombstones into the reserve](merge-copies-tombstones-into-reserve.md) | fixed |
+| [The bisection of an undo's holds filled its user's quota](bisection-exhausts-quota.md) | fixed |
+| [An undo whose hold was denied for its age opened a connection for each key](denied-holds-exhaust-connections.md) | fixed |
+| [Below cluster version 4, a live restore ignored a named purge of a named policy](earlier-policy-purge-ignored.md) | fixed |
+| [A refused `import --undo` kept the holds that preceded the refusal](refused-import-keeps-hold.md) | fixed |
+| [A `purge undo` that the history refused left a hold](refused-undo-delays-erasure.md) | fixed |
+| [A small volume for the log or the data directory stopped the merges of tables on a large one](small-volume-stops-merges.md) | fixed |

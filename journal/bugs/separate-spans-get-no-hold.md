@@ -1,6 +1,6 @@
 # A tenant's undo of two separate prefixes had no hold
 
-State: fixed
+State: partly fixed
 
 **Found by:** a model tester of the fixes for undos. Release 0.12.0 has it too.
 
@@ -11,6 +11,9 @@ At most 24,576 of 200,000 rows returned, in three of three runs, and no rerun co
 
 **Fix:** `holdPermittedSpans` bisects the spans after a denial. `import --undo` had the same mistake, and uses it too.
 
-**Test:** `TestUndoOfATenantHoldsItsSeparateSpans` in `internal/cli`.
+**What is left:** Above 16 spans, a denied hull still leaves the undo without a hold. An unlimited bisection [filled the quota](bisection-exhausts-quota.md) and [the connections](denied-holds-exhaust-connections.md).
+Left to try: one hold for each of the user's grants, which no call lists for a tenant.
 
-**Cost:** Up to two calls for each separate span. The holds count toward the user's quota, so an undo of hundreds of separately granted spans can fail before its marks, and then needs an administrator.
+**Test:** `TestUndoOfATenantHoldsItsSeparateSpans` in `internal/cli`. `TestUndoOfATenantHoldsManySeparateSpans` is the expected failure.
+
+**Cost:** Up to 31 calls and 16 holds for each hull that is denied.

@@ -102,7 +102,7 @@ func (importer *Importer) ImportFiles(ctx context.Context, files []File, options
 		return Progress{}, err
 	}
 	if err := undo.holdHistory(ctx, timeline.job != nil); err != nil {
-		return Progress{}, err
+		return Progress{}, importer.Changes.Finish(err)
 	}
 	if timeline.job == nil {
 		defer importer.StartTemporaryJobs(ctx, spans, asOf)()

@@ -54,7 +54,8 @@ func (changes *UndoChanges) recordPolicyStop(policyID string, err error) {
 // unless a rerun may need them for its rows.
 func (changes *UndoChanges) Finish(err error) error {
 	isIncomplete := err != nil && len(changes.isConfirmed)+len(changes.policyIDs) > 0
-	keepsRows := err != nil && changes.holdsRows && len(changes.holdReleases) > 0
+	// A refusal for the history means that the rows are lost already.
+	keepsRows := err != nil && changes.holdsRows && !errors.Is(err, client.ErrBelowGCThreshold) && len(changes.holdReleases) > 0
 	for _, release := range changes.holdReleases {
 		release(isIncomplete || keepsRows)
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
+// maxBisectedSpanCount bounds the calls and holds of a denied hull, which count toward the user's connections and quota.
+const maxBisectedSpanCount = 16
+
 // ErrHoldDenied means that the user lacks a key of a hold's span, or the right to delay erasure for so long.
 var ErrHoldDenied = errors.New("the undo's hold is denied")
 
@@ -94,13 +97,13 @@ func (undo *Undo) holdSpans(ctx context.Context, groups []purgedSpan) error {
 }
 
 // holdPermittedSpans holds the hull of spans, which are disjoint and in key order. It bisects them while that is denied,
-// because the user may lack the keys between them. A single span that is denied stays without a hold.
+// because the user may lack the keys between them. A single span that is denied stays without a hold, as do more than maxBisectedSpanCount.
 func (importer *Importer) holdPermittedSpans(ctx context.Context, spans []keyspan.Span, timestamp client.Timestamp) error {
 	_, err := importer.addHold(ctx, GetHull(spans), timestamp)
 	switch {
 	case !errors.Is(err, ErrHoldDenied):
 		return err
-	case len(spans) > 1:
+	case len(spans) > 1 && len(spans) <= maxBisectedSpanCount:
 		if err := importer.holdPermittedSpans(ctx, spans[:len(spans)/2], timestamp); err != nil {
 			return err
 		}

@@ -41,6 +41,8 @@ type Allocator struct {
 type Measurement struct {
 	// Usage is that of the volume that is closest to its reserve. Its AvailableBytes include the ballast.
 	Usage env.DiskUsage
+	// tableUsage is the same for the volume of the tables.
+	tableUsage env.DiskUsage
 	// State refuses what any volume has no space for.
 	State replica.DiskState
 }
@@ -122,6 +124,10 @@ func (allocator *Allocator) summarizeVolumes(volumes []volumeUsage) (summary Mea
 		summary.State.RefusesPointDeletes = summary.State.RefusesPointDeletes || state.RefusesPointDeletes
 		summary.State.RefusesWrites = summary.State.RefusesWrites || state.RefusesWrites
 		summary.State.IsExhausted = summary.State.IsExhausted || usage.getUsableBytes() < allocator.startBytes[usage.directory]*3/2
+		if usage.hasTables {
+			summary.tableUsage = usage.DiskUsage
+			summary.tableUsage.AvailableBytes = usage.getUsableBytes()
+		}
 	}
 	getHeadroom := func(usage volumeUsage) int64 {
 		return int64(usage.getUsableBytes() - allocator.GetReserve(usage.DiskUsage))
@@ -192,7 +198,7 @@ func (allocator *Allocator) GetUnreservedBytes() uint64 {
 
 // GetCompactionSpace returns the number of bytes that compactions and snapshots may write.
 func (allocator *Allocator) GetCompactionSpace() int64 {
-	usage := allocator.last.Usage
+	usage := allocator.last.tableUsage
 	requiredBytes := allocator.getReservations(volumeUsage{DiskUsage: usage, hasTables: true}).getRequiredBytes(0, false)
 	return max(int64(usage.AvailableBytes)-int64(requiredBytes), 0)
 }

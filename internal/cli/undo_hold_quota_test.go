@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+func TestUndoOfManyKeysInFewGrantsFitsTheHoldQuota(t *testing.T) {
+	t.Parallel()
+	const grantCount, keysPerGrant = 7, 99
+	var prefixes []string
+	var puts, deletes strings.Builder
+	for grantIndex := range grantCount {
+		prefixes = append(prefixes, fmt.Sprintf("a/%d/", grantIndex))
+		for keyIndex := range keysPerGrant {
+			key := fmt.Sprintf("%s%01000d", prefixes[grantIndex], keyIndex) // Long keys fill the quota with fewer holds.
+			fmt.Fprintf(&puts, `{"op": "put", "key": %q, "value": "value"}`+"\n", key)
+			fmt.Fprintf(&deletes, `{"op": "delete", "key": %q}`+"\n", key)
+		}
+	}
+	cluster := startTenantCluster(t, "read,write,range-delete,read-held", prefixes...)
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, puts.String()))
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, deletes.String()), "--name", "mistake")
+	result := cluster.runWithInput("", "purge", "undo", "mistake", "--yes", "--user", "app")
+	require.True(t, result.exitCode == exitSuccess || strings.Contains(result.stderr, "above its quota"), result.stderr)
+	assert.Equal(t, exitSuccess, result.exitCode, result.stderr)
+}
+
+func TestUndoOfATenantHoldsManySeparateSpans(t *testing.T) {
+	t.Parallel()
+	var prefixes []string
+	var deletes strings.Builder
+	for index := range 17 {
+		prefixes = append(prefixes, fmt.Sprintf("a/%d/", index))
+		fmt.Fprintf(&deletes, `{"op": "delete_range", "prefix": %q}`+"\n", prefixes[index])
+	}
+	cluster := startTenantCluster(t, "read,write,range-delete,read-held,hold", prefixes...)
+	cluster.putRow("a/0/1", "value")
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, deletes.String()), "--name", "mistake")
+	result := cluster.requireExit(exitSuccess, "purge", "undo", "mistake", "--yes", "--user", "app")
+	assert.NotContains(knownbug.ExpectFailure(t, "separate-spans-get-no-hold"), result.stderr, "no hold")
+}
