@@ -57,6 +57,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A receipt of several MiB can expire in parts. | `purge/receipt/publisher.go` |
 | When the two wrong clocks change from one pair of nodes to another, timestamps went 60 s ahead. Seen once. | `liveness/median_clock.go` |
 | A base can starve if the ledger's appends fail every few minutes, if one upload outlasts every term, or without a schedule below 10 KiB/s. | `backup/base_pacing.go` |
+| With `--job`, one hold of `import --undo` below the GC threshold skips the holds of the remaining spans. | `cli/importer/file_undo.go` |
+| A file of the repository outside `bases/` kept a purged key 30 s beyond `--keep`. Seen once, and not identified. | `backup/` |
+| Nodes of 0.10.0 pass the gate of a checked take-over, but lack `CheckWriterHistory`. Those of 0.9.0 resolve a purge's name to its last run only. | `cli/backup_restore.go` |
 
 ## Could crash, hang or break another promise
 
@@ -165,6 +168,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | asyncio's `wait_for_erasure` raises `OverloadedError` while its 64 threads are busy. | `/clients/python` |
 | The console prints a policy's ID as a purge's name, but its search does not look that up. | `server/console` |
 | `import --job` excludes the `--exported-at` that a predecessor's late export needs. | `cli/import.go` |
+| The merge of a purged bound copies up to 8 MiB of seals and results into the reserve, and a follower below its reservations logs its chunks. | `merge/target.go` |
+| The rewrite of a held shard's shared tables has no check of space, and a large erasure in progress may delay other shards' merges of tables. | `lsm/compaction.go` |
+| A follower whose repository calls stall may be chosen again for each run of its shard, at about 90 s each. | `backup/dispatcher.go` |
 
 ## Remainders without a test
 

@@ -754,3 +754,4 @@
 | [A refused `import --undo` kept the holds that preceded the refusal](refused-import-keeps-hold.md) | fixed |
 | [A `purge undo` that the history refused left a hold](refused-undo-delays-erasure.md) | fixed |
 | [A small volume for the log or the data directory stopped the merges of tables on a large one](small-volume-stops-merges.md) | fixed |
+| [Just above its reserve, a node merges all shared tables at once, and never erases](shared-merge-still-futile.md) | open |
