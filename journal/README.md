@@ -178,6 +178,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [The baseline](baseline.md)
 - [What the bug fixes cost together](cost-of-the-fixes.md)
 - [The reproductions of earlier bugs, run again](regression-suites-of-0.12.0.md)
+- [The reproductions of earlier bugs, run again for 0.13.0](regression-suites-of-0.13.0.md)
 - [Operating points, and PostgreSQL as the peer](operating-points.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)

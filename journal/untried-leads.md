@@ -171,6 +171,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The merge of a purged bound copies up to 8 MiB of seals and results into the reserve, and a follower below its reservations logs its chunks. | `merge/target.go` |
 | The rewrite of a held shard's shared tables has no check of space, and a large erasure in progress may delay other shards' merges of tables. | `lsm/compaction.go` |
 | A follower whose repository calls stall may be chosen again for each run of its shard, at about 90 s each. | `backup/dispatcher.go` |
+| With five full disks, a large purge got no response within 5 s, instead of `DISK_FULL`. Seen in process, in 3 of 16 settings. | `store/` |
 
 ## Remainders without a test
 

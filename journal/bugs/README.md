@@ -481,7 +481,7 @@
 | [A rerun during a restore took a new cutoff](rerun-during-restore.md) | fixed |
 | [The identical rerun of a batch was refused after an import of edited rows](rerun-refused-after-import.md) | partly fixed |
 | [A refused cross-shard batch takes nodes that are short of CPU beyond their memory](resent-batch-memory.md) | open |
-| [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | fixed |
+| [Each restart on a full disk uses ballast for good](restarts-exhaust-ballast.md) | partly fixed |
 | [Less than `--keep` minus `--every` is restorable](restorable-period-too-short.md) | fixed |
 | [After a restore, the rerun of a purge that the ledger lacked removed newer rows](restore-drops-claim.md) | fixed |
 | [A restore freed the name of a purge that a released hold had delayed](restore-drops-kept-name.md) | fixed |
@@ -725,7 +725,7 @@
 | [A resumed `export --versions` omitted held versions of a shard that began right after the file's last key](resumed-versions-skip-held-shard.md) | fixed |
 | [`import --undo` released its hold if it stopped between two marks](import-releases-hold.md) | fixed |
 | [Under a hold, a restart returns erased purges of other spans to `committed`](restart-reverts-erased-receipts.md) | fixed |
-| [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | fixed |
+| [A reader with slow requests never finished loading the ledger of a running writer](slow-reader-never-loads-ledger.md) | partly fixed |
 | [One damaged byte in a node's log returns every erased receipt to `committed`](damaged-log-reverts-receipts.md) | open |
 | [A held shard's missing table returns the erased receipts of other spans to `committed`](missing-held-table-reverts-receipts.md) | open |
 | [`backup restore` gave wrong results on nodes of an earlier release](live-undo-on-old-nodes.md) | fixed |
@@ -755,3 +755,6 @@
 | [A `purge undo` that the history refused left a hold](refused-undo-delays-erasure.md) | fixed |
 | [A small volume for the log or the data directory stopped the merges of tables on a large one](small-volume-stops-merges.md) | fixed |
 | [Just above its reserve, a node merges all shared tables at once, and never erases](shared-merge-still-futile.md) | open |
+| [After an absent node returns, a purged bound waits for a whole system history](absent-node-delays-erasure.md) | open |
+| [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | open |
+| [A slow take-over never fences an idle, running writer](slow-take-over-never-fences.md) | open |
