@@ -758,3 +758,4 @@
 | [After an absent node returns, a purged bound waits for a whole system history](absent-node-delays-erasure.md) | open |
 | [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | open |
 | [A slow take-over never fences an idle, running writer](slow-take-over-never-fences.md) | open |
+| [A policy's undo is refused for the history, although a purge since its prompt is readable](policy-undo-ignores-later-purges.md) | open |
