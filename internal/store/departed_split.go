@@ -20,7 +20,12 @@ func (store *Store) removeDepartedShard(local *localShard, latest *pb.ShardDescr
 		store.fail(fmt.Errorf("read the splits in the log of shard %d: %w", local.id, err))
 		return
 	}
+	applied := local.replica.GetState().Descriptor
 	for _, split := range splits {
+		// A repeated split has a key that the shard has already split off. It is refused when applied, and no descriptor may ever disprove it.
+		if !split.IsPlanned && split.Generation == applied.Generation && !applied.GetKeySpan().ContainsKey(split.Keys[0]) {
+			continue
+		}
 		switch shard.DecideSplit(split.Split, store.getRoutes(local.id.IsSystem()).Find(split.Keys[0]).GetShard(), latest) {
 		case shard.SplitCommitted:
 			local.replica.CommitSplit(split)
