@@ -759,3 +759,5 @@
 | [A later merge ends the wait for a watermark step, so the purged bound stays after `erased`](later-merge-keeps-bound.md) | open |
 | [A slow take-over never fences an idle, running writer](slow-take-over-never-fences.md) | open |
 | [A policy's undo is refused for the history, although a purge since its prompt is readable](policy-undo-ignores-later-purges.md) | open |
+| [An abandoned merge of a purged bound makes an erasure late](abandoned-merge-delays-erasure.md) | open |
+| [A removed replica with a repeated split in its log stays, and stops erasure](repeated-split-keeps-removed-replica.md) | fixed |

@@ -1,0 +1,16 @@
+# An abandoned merge of a purged bound makes an erasure late
+
+State: open
+
+**Found by:** a long run of the simulation, in seed 81087902 of `TestSeeds`. Release 0.12.0 fails it too. It was not run on real processes.
+
+**How it showed:** A purge was not erased within the seed's limit of 42.1 s. With a longer limit, it was erased at 47.0 s.
+
+**Cause:** The purge's timestamp was 23.5 s ahead of the clocks, for a reason that was not traced, so the merges of its bounds began at 27.7 s. The second was given up because one node had no running replica,
+and was repeated only 10 s later.
+
+**Fix:** None was tried.
+
+**Test:** The expected failure `TestSeedWithAnAbandonedMergeErasesItsPurgeInTime` in `internal/simulation`, which runs that seed.
+
+**Cost:** None.
