@@ -118,3 +118,19 @@ older commit's runs, and 5, 3 and 48 s in the newer one's.
 | | Write p99, ms | 18.1; 17.4; 17.4 | 17.0; 17.3; 18.3 |
 
 The differences are within the variation between runs. These points have no backups, feeds or holds, which most of these fixes concern.
+
+## Release 0.13.0
+
+`47c7732` against `85a52ff3`, which has all fixes, in the same way. No run had an error or a violation. The virtual CPUs waited 7, 31 and 2 s for their host in the
+older commit's runs, and 2, 2 and 4 s in the newer one's.
+
+| Point | Measure | `47c7732` | `85a52ff3` |
+|---|---|---|---|
+| `fleet-rate` | Rows/s per core | 12,045; 13,662; 14,197 | 13,919; 14,232; 13,773 |
+| | Write p99, ms | 19.2; 17.4; 17.4 | 17.5; 17.3; 17.7 |
+| | Read p99, ms | 10.6; 8.7; 8.5 | 8.3; 8.2; 8.5 |
+| `saturated` | Rows/s per core | 28,616; 25,170; 28,390 | 27,801; 29,547; 28,777 |
+| | Write p99, ms | 17.0; 18.4; 17.8 | 17.3; 16.9; 17.0 |
+
+The differences are within the variation between runs. These points have no backups, feeds or holds.
+An earlier comparison, with `20f8df51`, measured only its host: the virtual CPUs waited over 1,700 s in each run, and both commits had errors and a write p99 of 28 to 43 s at `fleet-rate`.

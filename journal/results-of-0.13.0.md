@@ -10,12 +10,22 @@ These checks are model-labelled. Each ran once, on one machine with 32 cores tha
 | The [audit](../docs/audit.md) | `2482e957` | No violation in 159,097 writes and 274,435 reads |
 | [The reproductions of earlier bugs](regression-suites-of-0.13.0.md) | `df0da41c` | No regression. One fix was incomplete. |
 | 2,000 seeds of `TestBackupSeeds` | `c2ba5f26` | Passed |
-| Seeds of `TestSeeds` from 81,000,000 | `c2ba5f26` | Two had failed by seed 81,087,902, both for a late erasure, and both also in 0.12.0: [one is fixed](bugs/repeated-split-keeps-removed-replica.md), and [one is open](bugs/abandoned-merge-delays-erasure.md). |
+| 200,000 seeds of `TestSeeds`, from 81,000,000 | `c2ba5f26` | Four failed, and each also fails in 0.12.0 |
+| The README's `demo`, in a fresh clone | `85a52ff3` | Passed |
 
 The record takes the timestamps of loads, the purges of policies and unknown outcomes from feeds, receipts and a final scan, so an error that is consistent in all of them would pass.
 It searches the files for purged values, but not for keys.
 
 The full-size chaos scenarios did not run. The audit has no promises beyond those of 0.5.0, and CI does not run it, because its limits on time need an idle machine.
+
+## The failed seeds
+
+| Seed | Failure | State |
+|---|---|---|
+| 81050146 | [An erasure never ends](bugs/repeated-split-keeps-removed-replica.md) | Fixed |
+| 81087902 | [An erasure is late](bugs/abandoned-merge-delays-erasure.md) | Open |
+| 81163291 | A cutoff covers a write that was sent 10 ms after the cutoff was due, while nodes were frozen with their clocks | By its recorded deadline, the simulation sent that purge without a cutoff, which the server refuses from every client (`RequireCutoff`). The simulation is unchanged, so the seed still fails. |
+| 81191907 | [A replica loses its vote](bugs/discarded-tables-lose-vote.md) | Open |
 
 ## What the fixes caused
 

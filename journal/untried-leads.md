@@ -212,7 +212,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A base that needs a hold while a shard is unavailable; the fence of undo marks under TLS | `backup/`, `purge/` |
 | A resumed virtual machine whose peers are down; wrong clocks with one replica, two nodes or a take-over | `purge/clockhistory` |
 | The gates of cluster version 4 have no rows in `gateChecks`. | `compatibility/` |
-| The 200,000 seeds and the full-size chaos scenarios have not run since release 0.9.0. | `simulation/`, `chaos/` |
+| The full-size chaos scenarios have not run since release 0.9.0. | `chaos/` |
 | The fix for a [repeated seal](bugs/seal-reserve-never-refunded.md) was only read by a second model. Steps of the clocks run only in the simulation. | `purge/`, `replica/` |
 | `TestNoCutoffCoversAYoungRow` has no uptime readings, and no random seed undoes the purge of a counter. | `purge/clockhistory`, `simulation/` |
 | A rebooted voter that reports before the others, with logged clock offsets of five boots. It delayed a row in one seed of eleven. | `simulation/` |

@@ -761,3 +761,4 @@
 | [A policy's undo is refused for the history, although a purge since its prompt is readable](policy-undo-ignores-later-purges.md) | open |
 | [An abandoned merge of a purged bound makes an erasure late](abandoned-merge-delays-erasure.md) | open |
 | [A removed replica with a repeated split in its log stays, and stops erasure](repeated-split-keeps-removed-replica.md) | fixed |
+| [A replica whose tables were discarded for a snapshot reopens without its last vote](discarded-tables-lose-vote.md) | open |
