@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
+const maxBatchBytes = 512 << 10
+
+type fullBatch struct {
+	builder   shard.EntryBuilder
+	proposals []proposal
+}
+
+func (proposer *proposer) addProposal(added proposal, previousSize int) {
+	replica := proposer.replica
+	proposer.batched = append(proposer.batched, added)
+	if added.isCrossShard {
+		proposer.crossShardCount++
+	}
+	replica.host.proposalBytes += proposer.batch.GetSize() - previousSize
+	if proposer.batch.GetSize() >= maxBatchBytes {
+		if proposer.proposeBatch(); len(proposer.batched) > 0 {
+			proposer.startNextBatch()
+		}
+	}
+	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
+	if host := replica.host; added.write == nil && !added.canWait || added.isCrossShard {
+		replica.closeBatch()
+	} else if host.batchingLeaders.addReplica(replica) {
+		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
+	}
+}
+
+// startNextBatch moves the batch to fullBatches.
+func (proposer *proposer) startNextBatch() {
+	proposer.fullBatches = append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched})
+	proposer.batch, proposer.batched = shard.EntryBuilder{}, nil
+}
+
+// closeBatch makes the batched commands an entry in this cycle.
+func (replica *Replica) closeBatch() {
+	if leadership := replica.leadership; leadership != nil {
+		leadership.proposer.isBatchDue = leadership.proposer.hasCommands()
+	}
+	replica.markChanged()
+}
+
+// proposeBatch turns the batched commands into an entry.
+func (proposer *proposer) proposeBatch() {
+	replica := proposer.replica
+	switch {
+	case !proposer.hasProposal():
+	case !replica.host.Clock.HasReference():
+		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
+	default:
+		proposer.logClockOffset()
+		for index := range proposer.fullBatches {
+			full := &proposer.fullBatches[index]
+			proposer.proposeEntry(proposer.stampBatch(&full.builder, full.proposals))
+		}
+		if proposer.fullBatches, proposer.isBatchDue = nil, false; proposer.hasProposal() {
+			proposer.proposeEntry(proposer.finishEntry())
+		}
+	}
+}
+
+func (proposer *proposer) hasCommands() bool {
+	return len(proposer.batched) > 0 || len(proposer.fullBatches) > 0
+}
+
+func (proposer *proposer) hasProposal() bool {
+	return proposer.replica.raft.GetTransferTarget() == 0 && (proposer.hasCommands() || proposer.needsTimestamp())
+}
+
+func (proposer *proposer) needsTimestamp() bool {
+	return max(proposer.requestedTimestamp, proposer.readTimestamp) > proposer.replica.highestLogTimestamp
+}
+
+// finishEntry returns the batch as an entry's data, and starts the next batch.
+func (proposer *proposer) finishEntry() []byte {
+	proposals := proposer.batched
+	if len(proposals) > 0 {
+		proposer.batched, proposer.spareProposals, proposer.isBatchDue = slices.Grow(proposer.spareProposals, len(proposals)), nil, false
+	}
+	return proposer.stampBatch(&proposer.batch, proposals)
+}
+
+// stampBatch stamps the commands of builder, registers their proposals and returns the entry's data.
+func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []proposal) []byte {
+	replica := proposer.replica
+	host := replica.host
+	count, lowest := len(proposals), max(replica.highestLogTimestamp+1, proposer.requestedTimestamp, proposer.readTimestamp)
+	if count > 0 || proposer.requestedTimestamp > replica.highestLogTimestamp || !replica.leadership.isReady {
+		lowest = max(lowest, host.Clock.GetTimestamp(), host.GetFloor()+1, proposer.afterTimestamp+1)
+	}
+	first := builder.ChooseFirstTimestamp(lowest)
+	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
+	host.Clock.Observe(replica.highestLogTimestamp)
+	for index := range proposals {
+		if onStamp := proposals[index].onStamp; onStamp != nil {
+			onStamp(first + hlc.Timestamp(index))
+		}
+	}
+	host.stats.ProposedEntries++
+	host.stats.ProposedCommands += uint64(count)
+	if count > 0 {
+		proposer.proposed = append(proposer.proposed, proposedEntry{
+			firstTimestamp: first, proposals: proposals, byteCount: builder.GetSize(), proposalTime: host.Loop.GetMonotonicTime(),
+		})
+	}
+	return builder.Finish(first)
+}
+
+// proposeEntry appends data to the log of a leader that is not transferring its leadership.
+func (proposer *proposer) proposeEntry(data []byte) {
+	replica := proposer.replica
+	replica.raft.Propose(data)
+	for _, follower := range replica.leadership.followers {
+		follower.batch.AddEntry(len(data))
+	}
+	replica.markChanged()
+}
