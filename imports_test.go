@@ -114,3 +114,16 @@ func TestOnlyTestsImportTheRaftOracle(t *testing.T) {
 		}
 	}
 }
+
+// A replica belongs to the node's one loop, so each further importer makes its threading harder to change.
+func TestFewPackagesOutsideTheStoreImportReplica(t *testing.T) {
+	allowedPaths := []string{
+		"internal/backup", "internal/chaos", "internal/compatibility/replay", "internal/coordinator", "internal/directory",
+		"internal/directory/balancer", "internal/feed", "internal/merge", "internal/purge", "internal/purge/clockhistory", "internal/purge/retention", "internal/simulation",
+	}
+	for path, importedPaths := range listImports(t) {
+		if slices.Contains(importedPaths, "internal/replica") && !isWithin(path, "internal/store") {
+			assert.Contains(t, allowedPaths, path, "%s must reach replicas through the store", path)
+		}
+	}
+}

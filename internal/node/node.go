@@ -98,6 +98,7 @@ type Node struct {
 	// Routes has the data shards, and SystemRoutes the system shards.
 	Routes, SystemRoutes *routing.Cache
 	recovery             recovery.NodeState
+	admitRequest         RequestHandler
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -158,6 +159,7 @@ func Start(config Config) (*Node, error) {
 	node.RateLimits = ratelimit.New(ratelimit.Options{
 		Loop: config.Loop, Directory: node.Directory, Endpoint: node.Endpoint, Routes: node.Routes, Logger: config.Logger,
 	})
+	node.admitRequest = chainAdmission(node.serveAdmitted, node.RateLimits)
 	node.Feeds = feed.New(feed.Options{
 		ClusterID: config.Identity.ClusterID, MaxBufferedBytes: int(node.makeStoreOptions(config).Budgets.FeedBytes),
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
@@ -226,12 +228,11 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 			return
 		}
 	}
-	if node.RateLimits.HasLimits() {
-		respond = node.RateLimits.AdmitRequest(request, respond)
-		if respond == nil {
-			return
-		}
-	}
+	node.admitRequest(request, respond)
+}
+
+// serveAdmitted follows the last stage of admission.
+func (node *Node) serveAdmitted(request *pb.Request, respond store.Responder) {
 	if request.Write.IsPurge() {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {

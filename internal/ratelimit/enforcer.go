@@ -77,17 +77,24 @@ func (enforcer *Enforcer) findBucket(key []byte) *bucket {
 	return buckets[index]
 }
 
-// HasLimits reports whether requests need AdmitRequest.
-func (enforcer *Enforcer) HasLimits() bool { return len(enforcer.buckets) > 0 }
-
 // GetStats returns the current counters.
 func (enforcer *Enforcer) GetStats() Stats {
 	return Stats{LimitCount: len(enforcer.buckets), RefusedCount: enforcer.refusedCount}
 }
 
-// AdmitRequest charges a valid request, and returns the responder with which the caller serves it. That may run on any goroutine.
+// AdmitRequest implements node.AdmissionStage. It never delays a request.
+func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {
+	if len(enforcer.buckets) > 0 {
+		respond = enforcer.chargeRequest(request, respond)
+	}
+	if respond != nil {
+		serve(request, respond)
+	}
+}
+
+// chargeRequest charges a valid request, and returns the responder with which the caller serves it. That may run on any goroutine.
 // If a limit refuses the request, it calls respond and returns nil. It may lower the limit of a scan.
-func (enforcer *Enforcer) AdmitRequest(request *pb.Request, respond func(*pb.Response)) func(*pb.Response) {
+func (enforcer *Enforcer) chargeRequest(request *pb.Request, respond func(*pb.Response)) func(*pb.Response) {
 	if request.Scan != nil {
 		enforcer.limitPage(request.Scan)
 	}

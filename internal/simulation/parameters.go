@@ -95,29 +95,14 @@ func (drawn *parameters) getMaxDamagedCount() int { return (drawn.getReplication
 
 func drawParameters(random *rand.Rand, options Options) parameters {
 	drawn := parameters{
-		loadDuration:   drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
-		warmUpDuration: drawElement(random, 0, 300*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond),
-		faults:         drawSubset(random, ListFaults()),
-		actions:        drawSubset(random, allActions),
-		machineCount:   drawElement(random, 5, 5, 5, 6, 6, 7, 8),
-		shardCount:     drawElement(random, 1, 2, 2, 3),
-		keyCount:       drawElement(random, 6, 16, 40),
-		budgets: store.Budgets{
-			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
-			PageCacheBytes:         drawElement[int64](random, 8<<10, 4<<20),
-			VisibilityBytes:        drawElement[int64](random, 1<<10, 1<<20),
-			MinRevisedBytes:        1,
-			PageWorkLimit:          drawElement(random, 8, 64, 64, 0),
-			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
-			EntryCacheBytes:        drawElement[int64](random, 1, 1<<20),
-			ProposalBytes:          drawElement[int64](random, 1<<10, 1<<20, 1<<20),
-			LogBytes:               drawElement[int64](random, 2<<10, 8<<10, 64<<20),
-			SegmentBytes:           drawElement[int64](random, 1<<10, 4<<10),
-			ActiveClientCount:      drawElement(random, 1, 2, 5, 0),
-			CompactionCount:        2,
-			SnapshotBytesPerSecond: drawElement[int64](random, 64<<10, 64<<20),
-			ScrubPeriod:            time.Second,
-		},
+		loadDuration:    drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
+		warmUpDuration:  drawElement(random, 0, 300*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond),
+		faults:          drawSubset(random, ListFaults()),
+		actions:         drawSubset(random, allActions),
+		machineCount:    drawElement(random, 5, 5, 5, 6, 6, 7, 8),
+		shardCount:      drawElement(random, 1, 2, 2, 3),
+		keyCount:        drawElement(random, 6, 16, 40),
+		budgets:         drawBudgets(random),
 		historyDuration: drawElement(random, 100*time.Millisecond, 100*time.Millisecond, 1500*time.Millisecond, longHistory, longHistory),
 		repairDelay:     drawElement(random, time.Second, 5*time.Minute),
 		isBalancing:     random.IntN(4) == 0,
@@ -182,4 +167,22 @@ func drawDuration(random *rand.Rand, lowest, highest time.Duration) time.Duratio
 // drawInterval returns the time to the next event of a Poisson process.
 func drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
 	return time.Duration(random.ExpFloat64() * float64(mean))
+}
+
+func drawBudgets(random *rand.Rand) (budgets store.Budgets) {
+	budgets.BlockCacheBytes = drawElement[int64](random, 1<<10, 1<<20)
+	budgets.PageCacheBytes = drawElement[int64](random, 8<<10, 4<<20)
+	budgets.VisibilityBytes = drawElement[int64](random, 1<<10, 1<<20)
+	budgets.MinRevisedBytes = 1
+	budgets.PageWorkLimit = drawElement(random, 8, 64, 64, 0)
+	budgets.WriteBufferBytes = drawElement[int64](random, 16<<10, 64<<10, 64<<20)
+	budgets.EntryCacheBytes = drawElement[int64](random, 1, 1<<20)
+	budgets.ProposalBytes = drawElement[int64](random, 1<<10, 1<<20, 1<<20)
+	budgets.LogBytes = drawElement[int64](random, 2<<10, 8<<10, 64<<20)
+	budgets.SegmentBytes = drawElement[int64](random, 1<<10, 4<<10)
+	budgets.ActiveClientCount = drawElement(random, 1, 2, 5, 0)
+	budgets.CompactionCount = 2
+	budgets.SnapshotBytesPerSecond = drawElement[int64](random, 64<<10, 64<<20)
+	budgets.ScrubPeriod = time.Second
+	return budgets
 }

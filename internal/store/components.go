@@ -48,13 +48,8 @@ func newStore(options Options) *Store {
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 	}}
 	store.Scheduler = &scheduler.Scheduler{Options: scheduler.Options{
-		Budgets: scheduler.Budgets{
-			WriteBufferBytes: budgets.WriteBufferBytes, BlockCacheBytes: budgets.BlockCacheBytes, TombstoneBytes: budgets.TombstoneBytes,
-			MaxTombstoneBytes: budgets.MaxTombstoneBytes, SealBytes: budgets.SealBytes, ResultBytes: budgets.ResultBytes,
-			ReplayEntryCount: budgets.ReplayEntryCount,
-			LogBytes:         budgets.LogBytes, CompactionCount: budgets.CompactionCount, CrossShardOperationCount: budgets.CrossShardOperationCount,
-		},
-		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
+		Budgets: budgets.Budgets,
+		Loop:    options.Loop, Executor: options.Executor, Clock: options.Clock, Logger: options.Logger,
 		Replicas: replicaSet{store}, Snapshots: store.sender, Disk: disk, Erasure: store.Erasure, Scrubber: store.Scrubber,
 		LostSpans: options.Plan.ListLostSpans(),
 	}}

@@ -72,11 +72,23 @@ type OutgoingSnapshots interface {
 	GetLowestIndex(leader *replica.Replica) uint64
 }
 
-// Budgets are the fields of store.Budgets that the scheduler enforces.
+// Budgets are the limits that the scheduler enforces over all replicas.
 type Budgets struct {
-	WriteBufferBytes, BlockCacheBytes, TombstoneBytes, LogBytes int64
-	MaxTombstoneBytes, SealBytes, ResultBytes, ReplayEntryCount int64
-	CompactionCount, CrossShardOperationCount                   int
+	BlockCacheBytes int64
+	// WriteBufferBytes bounds the write buffers, including those being flushed.
+	WriteBufferBytes int64
+	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
+	LogBytes int64
+	// ReplayEntryCount bounds the applied entries that no checkpoint covers, unless it is zero. The write buffers bound only their rows.
+	ReplayEntryCount int64
+	// CompactionCount is how many compactions may run at once.
+	CompactionCount int
+	// CrossShardOperationCount is that of replica.MemoryLimits.
+	CrossShardOperationCount int
+	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
+	TombstoneBytes int64
+	// From MaxTombstoneBytes it refuses all purges, from SealBytes new seals, and from ResultBytes it evicts the results of writes early.
+	MaxTombstoneBytes, SealBytes, ResultBytes int64
 }
 
 // Options configures a Scheduler.
