@@ -48,7 +48,7 @@ func ExpectFailure(t Test, name string) *Expectation {
 		t.Helper()
 		if !expectation.hasFailed.Load() && !t.Failed() && !t.Skipped() {
 			t.Errorf("known bug %s did not show: if it is fixed, replace knownbug.ExpectFailure by t to make "+
-				"this a regression test, and update journal/bugs/%s.md and docs/known-issues.md", name, name)
+				"this a regression test, and update journal/bugs/%s.md", name, name)
 		}
 	})
 	return expectation

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: The merge of a purged bound is given up shortly before the deadline, because a replica is not running
+- Effect: The purge is erased late, after a retry 10 s later
+- Workaround: Leave a margin in `--erasure-deadline`
+
 **Found by:** a long run of the simulation, in seed 81087902 of `TestSeeds`. Release 0.12.0 fails it too. It was not run on real processes.
 
 **How it showed:** A purge was not erased within the seed's limit of 42.1 s. With a longer limit, it was erased at 47.0 s.

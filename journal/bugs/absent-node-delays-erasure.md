@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A node with a replica on only one side of a purged bound is down until shortly before the deadline
+- Effect: The purge is erased late, by up to about 4.5 hours with the defaults; the receipt says so
+- Workaround: With the defaults, start the node within 19 hours of the purge
+
 **Found by:** a model tester of the fixes for watermarks and the ledger, on real processes. The fix of [known-bound-in-watermarks](known-bound-in-watermarks.md) (`2e0d2f2d`) caused it.
 
 **How it showed:** A node had a replica on only one side of a bound, and was down from before the bound's purge until 117 s after it, with `--history 20s --erasure-deadline 135s`.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A node is down, and a shard has recently merged, lacks a leader or has a purged bound
+- Effect: Receipts of keys that the node never held wait for it
+- Workaround: Start the node, or declare its disk destroyed
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** A node without replicas stops just after two shards of other nodes have merged. A purge in the merged shard is not reported erased

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A shard's only node loses a table or its manifest
+- Effect: The shard stays unavailable, also after `accept-data-loss`; for the directory, `export` fails too
+- Workaround: Restore the file, or export or scan the other shards
+
 A model tester of the storage fixes removed one table of a one-node cluster and created `accept-data-loss`, as the start error advised. The node started, but the shard
 accepted no put or purge, and `recover` did nothing. After the loss of the manifest, that held for every shard and the directory.
 

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: The home shard of a cross-shard write loses its quorum as the write is acknowledged, and a row of that write in a healthy shard is purged. With any shard of the write, the same holds for its keys and adds.
+- Effect: The value stays on the home shard's replicas that missed the decision, past the erasure deadline; the receipt is not `erased` meanwhile
+- Workaround: Restore the quorum
+
 - **Found by** a model tester of erasure, on real processes (5 of 7 runs, control 0 of 1).
 - **Symptom.** Batches over three shards were acknowledged as two of those shards lost their quorum. Their rows in the healthy home shard were readable, and
   were purged. At twice the erasure deadline, 2 to 12 of the values were still in the manifests of running nodes. In the simulation, two shards suffice

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: A bad sector is under a precondition's row, the log, the manifest or a table's index
+- Effect: The node stops, possibly at every start
+- Workaround: Replace the disk
+
 **Found by:** a model review of the read errors beside that of a compaction, which was refuted.
 
 **How it showed:** In a simulated cluster, a leader stopped with EIO when a get, a snapshot or a precondition read an unreadable table

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A process of root fills an ext4 volume, and the node runs as another user
+- Effect: The node loses its ballast, cannot purge, and does not start again
+- Workaround: Free space; prevent it with `tune2fs -m 0` or a dedicated volume
+
 **Found by:** a model tester of the environment of a node.
 
 **How it showed:** A process of root filled the volumes of three nodes that ran as their own user. They released 32 MiB of ballast each, gained no

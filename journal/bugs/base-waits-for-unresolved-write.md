@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: A shard has over 256 unresolved keys or spans, because their home shard is unavailable
+- Effect: The keys between them get no new base
+- Workaround: Restore the other shard's quorum. Change files continue the earlier base.
+
 **Found by:** a model tester of the backups, by reading.
 
 **How it showed:** While another shard was unavailable, a shard with an unresolved write got no new base for any of its keys. Its change files continued the earlier base, if it had one.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: The whole repository fails, works for under a second, and fails again
+- Effect: Some nodes hand over their leaderships, and warn that they cannot write
+- Workaround: None
+
 **Found by:** a model tester of the fixes for the backups' ledger. Release 0.12.0 has it too.
 
 **How it showed:** The repository refused all nodes, worked for under a second, and refused all again. Nodes logged that they hand over their leaderships 8 times in 18 outages, and never in 19 with pauses of 8 to 12 s.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Gaps in the tests
+- Trigger: A write has an unknown outcome, or a precondition fails
+- Effect: The checker can miss a lost row, and does not check failed preconditions
+- Workaround: None
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** By reading, and then in constructed histories that are illegal and passed.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A voter misses the end of a merge and a later split of the merged keys, and two other voters are down
+- Effect: The split's child elects no leader
+- Workaround: Start the other voters, or run `tidemark recover`.
+
 **Found by:** a model tester of replication.
 
 **How it showed:** A node was killed in the last milliseconds of a merge. The merged shard split inside the source's former keys, and its log was truncated. Two other

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: All nodes lose power, and return with one link cut
+- Effect: A shard whose newest log is at an end of that link elects no leader
+- Workaround: Repair the link
+
 **Found by:** a model tester of the record of requests.
 
 **How it showed:** Five nodes lost power under load, and returned with the link between two of them cut. In three of three runs a shard had no leader

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A node starts with a damaged log segment
+- Effect: Every erased purge is `committed` until the repair, and is then dated late
+- Workaround: Keep the first `erased_timestamp` as evidence
+
 **Found by:** a model tester of the fix of [restart-reverts-erased-receipts](restart-reverts-erased-receipts.md). Release 0.12.0 has it too.
 
 **How it showed:** A purge was `erased`. A node was killed, one byte of a later value in its log changed, and it restarted. The receipt returned to `committed` with `restored_disk`,

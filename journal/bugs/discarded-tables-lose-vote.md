@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Lost data and wrong answers
+- Trigger: A node with a full disk discards an outdated replica's tables to make room for a snapshot
+- Effect: The replica can reopen without its last vote. Whether it can then vote twice is not known; one simulated run showed this, without a lost write.
+- Workaround: Keep disks above their reserve
+
 **Found by:** a long run of the simulation, in seed 81191907 of `TestSeeds`. Release 0.12.0 fails it too. It was not run on real processes.
 
 **How it showed:** On a full disk, a node discarded the tables of an outdated replica to make room for a snapshot. The replica later reopened at term 6 without a vote, although it had sent a vote in term 11.

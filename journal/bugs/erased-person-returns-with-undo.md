@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A person is erased by the manual's script, and then `import --undo` or a restore undoes a purge that had left `--history` before that
+- Effect: His rows in that span return
+- Workaround: After such an undo, repeat the script under a new batch name
+
 **Found by:** a model tester of the clients and the manual.
 
 **How it showed:** A channel was purged by mistake, the manual's script erased Bob and reported success, and `purge undo` returned his two messages. No later

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: All machines are off until shortly before a deadline, or one of two nodes has a wrong clock
+- Effect: Erasure is late by up to an hour, or by the clock's error
+- Workaround: Leave a margin in `--erasure-deadline`
+
 - **Found by** the project's own review.
 - **Symptom.** With a deadline of 150 s and a history of 30 s, all nodes returned 25 s before the deadline, and every disk still held the row at it.
 - **Cause.** A new process cannot tell an outage from clocks that are ahead, so it follows the overdue time only after the step delay,

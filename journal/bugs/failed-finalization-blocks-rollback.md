@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: `upgrade finalize` fails after some nodes have stored the version
+- Effect: Those cannot return to the earlier release
+- Workaround: Repair the cause, and finalize again
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** One node cannot store the new version, so `upgrade finalize` fails and the cluster keeps its version. The nodes that have stored it

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: About 1,000 forwarded reads of 4 MiB rows start at once, on a shard whose recent results were small
+- Effect: A node of 256 MiB can exceed that
+- Workaround: Read fewer at once
+
 A model tester of the server's guards read values of 4 MiB through nodes that forward them, under `--memory 256MiB`. With 2,000 concurrent gets a forwarding node
 peaks at 250 to 430 MiB, and with 1,000 multi-gets at 350 to 550 MiB. Memory is the only broken promise: the nodes were normal 2 to 7 s after the load.
 

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A base is taken under a hold, the hold is released, and its span is purged
+- Effect: The hold's bounds stay in the nodes' files until that base expires
+- Workaround: Hold a span whose bounds name no person, or wait for `--keep`.
+
 **Found by:** a model review of the siblings of [released-hold-keeps-key](released-hold-keeps-key.md), and reproduced in the simulation.
 
 **How it showed:** A base was taken while a hold covered a row's prefix. The hold was released, and the row purged. Two deadlines after `erased`, the nodes' files had the prefix 436 times.

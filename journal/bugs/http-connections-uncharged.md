@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: Thousands of HTTP connections or unfinished handshakes stay open
+- Effect: No budget bounds their memory
+- Workaround: Restrict access to the port, or lower the limit of open files
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** A node of 64 MiB keeps 4,096 idle HTTP connections open, and refuses none. Its memory was not measured.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: After a power loss, a shard merges with one that was idle or down, and `recover` follows before that time is erased
+- Effect: Its intact purges of that time are `given_up`
+- Workaround: Repeat those purges.
+
 **Found by:** a model tester of the [log gaps](lost-purge-reported-erased.md). No release has it.
 
 **How it showed:** Ten purges committed on one shard while its neighbor was idle. After a power loss they merged, and a `recover` followed before that time was erased.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: The visibility indexes of several shards exceed their budget
+- Effect: Scans of old timestamps stay over 10 times slower
+- Workaround: Raise `--memory`
+
 **Found by:** a model tester of the fixes for the visibility index. Release 0.10.0 lacks it.
 
 **How it showed:** Two shards had 100,000 tombstones each, on a node of 256 MiB. One was never read. Historical scans of the other stayed 15 to 21 times slower.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: An import loads a row that another cluster removed after its export
+- Effect: The row returns
+- Workaround: Repeat those deletions
+
 - **Found by** the maintainers.
 - **Symptom.** `import` loads a row that another cluster purged or deleted after the export. It also loads a row of a file that does not name this
   cluster, if a point delete removed it before the history began.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A snapshot, as for a corrupt replica, outlasts `--erasure-deadline`
+- Effect: Receipts of other shards wait for it. If its shard has a large log, their purged rows also stay in the logs of both nodes
+- Workaround: Raise `--snapshot-rate` or the deadline
+
 **Found by:** a model tester of the fix for [corruption that a restart forgot](restart-forgets-corruption.md).
 
 **How it showed:** With a deadline of 20 s, one replica's rebuild took about 50 s. A purged row of a healthy shard stayed in log segments of the corrupt node and of the snapshot's sender.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Slow operations
+- Trigger: A shard with a large log has no leader because three nodes lack its tables, and other shards take writes
+- Effect: Their writes pause for seconds while that log is copied, and the copy takes memory outside the budgets
+- Workaround: Put the files back, or recover the shard
+
 **Found by:** a model tester of the fix that [keeps the prefix of a kept log](kept-log-truncated-for-size.md), which caused it.
 
 **How it showed:** Three nodes started without one shard's tables, so that shard had no leader. Its log had 135 MiB, and another shard took 250 MB of puts.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: Several batches across shards, each of about 100,000 keys or more, are unfinished at once
+- Effect: Replicas can exceed `--memory`
+- Workaround: Write smaller batches, or one at a time
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of access and limits showed it on real
 processes.
 

@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Outages and crashes
+- Trigger: A shard loses its quorum during a write that also covers another
+- Effect: Latest reads of those keys wait on the healthy shard
+- Workaround: Read at an earlier timestamp
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of the clients' record showed it on real
 processes.
 

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A retention policy removes the rows from which a shard's bound was taken
+- Effect: The policy's receipts keep that key prefix until they expire
+- Workaround: Keep personal data out of keys, or shorten the retention of receipts.
+
 **Found by:** a model tester of deletions.
 
 **How it showed:** A shard began at a row that a policy removed. `purge list` printed the key as a bound of the spans of two erased receipts.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: Adjacent shard bounds are deleted at different times and their erasure is late, or a repository is attached and a shard beside the bound lags behind its oldest file until the merge
+- Effect: The directory keeps those key prefixes for up to a deadline after `erased`
+- Workaround: Wait one more erasure deadline.
+
 **Found by:** a model tester of deletions, and later by a search of the disks under random faults.
 
 **How it showed:** In 4 of 86 trials with a hold beside a purged bound, the directory's tables had the key after `erased`. Later, adjacent bounds were deleted at different

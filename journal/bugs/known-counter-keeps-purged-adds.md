@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Lost data and wrong answers
+- Trigger: An add commits between a purge's cutoff and its commit
+- Effect: The counter's total keeps the purged adds
+- Workaround: Purge with a seal. `since <= cutoff` identifies such a total.
+
 **Found by:** a model review of weakened promises; a model tester of deletion showed it on real processes.
 
 **How it showed:** Add 1000, take a cutoff, add 1, purge with that cutoff, add 1. The total is 1002, where the surviving adds sum to 2.

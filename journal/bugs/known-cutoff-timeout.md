@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Outages and crashes
+- Trigger: A shard has no quorum or is overloaded as a purge begins
+- Effect: The purge fails with `CUTOFF_TIMEOUT`, and removes nothing
+- Workaround: Repeat it
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of the clients' record showed it on real
 processes.
 

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: A node of format version 1 or 2 was given a file of the same node ID in another cluster, and is its shard's only voter or was upgraded by an earlier release
+- Effect: It serves that cluster's rows
+- Workaround: Restore only whole data directories; with several voters, run `verify`
+
 The journal admitted it, and a model tester of the operator's tools reproduced it: with one log segment of another cluster, a node returned that cluster's rows.
 
 **Cause.** Only the name of a separate file recorded the owner. Shard IDs, terms and indexes repeat in every cluster.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: All nodes pause for a second under 1,000 clients, near capacity
+- Effect: Writes stay slow for 6 to 10 s
+- Workaround: Leave spare capacity
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of access and limits showed it on real
 processes.
 

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A recovery from damaged or old disks, if neither a backup ledger nor a member's disk has a recent revocation
+- Effect: The revoked user has access again
+- Workaround: Attach a repository. Check `role list` at once after `recover`.
+
 **Found by:** a model tester of the known bugs.
 
 **How it showed:** Two of three nodes lost their logs after `hold create` and `role unassign`, which the backups' ledger had. After `recover`, the revoked user read rows, and the held rows were erased.

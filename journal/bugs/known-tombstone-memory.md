@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: The writes of 30 s, each with a new client ID, or writes with IDs ahead of the clocks, have more results than `--memory` holds
+- Effect: Nodes exceed `--memory`
+- Workaround: Reuse client IDs, as the clients do
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of access and limits showed it on real
 processes.
 

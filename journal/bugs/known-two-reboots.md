@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Outages and crashes
+- Trigger: One voter is down and two others reboot
+- Effect: The shard waits although four voters run
+- Workaround: Start the fifth, or `recover`
+
 **Found by:** the project's own review; the manual or the journal admitted it, and a model tester of the clients' record showed it on real
 processes.
 

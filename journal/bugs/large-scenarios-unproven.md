@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Gaps in the tests
+- Trigger: The two largest chaos scenarios run
+- Effect: They have not passed
+- Workaround: None
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** `promotion` took 3.5 s with many shards, against a limit of 2 s, and has not run with its tenfold backlog. `thousand` has

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A node below its disk reserve has less free space than one table that a split has shared, or than the tables that an erasure must merge
+- Effect: Erasure waits, and the receipt names the node but not its disk
+- Workaround: Free space on that node
+
 **Found by:** a model tester of the fixes for full disks. It predates them.
 
 **How it showed:** A shard of 75 MiB split, so both parts shared its tables. One of three nodes then had 70 MiB left: below its reserve, and above its reservations of 21 MiB. A purge of one row was not erased after

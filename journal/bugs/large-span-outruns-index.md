@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: Each of many range deletes hides over 16 versions, and a replica has not indexed them at its promotion, merge, snapshot or replay; or an index nearly fills its budget
+- Effect: The first scans, or those of old timestamps, are over 10 times slower
+- Workaround: The background indexes the span; raise `--memory` for old timestamps
+
 **Found by:** the fix of [the first scan after a restart or split](first-scan-outruns-index.md), in the engine. A model tester of that fix showed the last two
 cases on real processes.
 

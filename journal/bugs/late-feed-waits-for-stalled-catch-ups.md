@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Slow operations
+- Trigger: Stalled consumers of a backlog of large rows fill a node's feed memory, and another feed is over 2 s behind
+- Effect: That feed catches up slowly, one row for each poll; a row above its share of the budget waits 30 s or more
+- Workaround: Disconnect the stalled consumers, or use another node
+
 **Found by:** a model tester of the disks and feeds. No release has it: it came with the fix of [stalled-catch-ups-delay-live-feed](stalled-catch-ups-delay-live-feed.md).
 
 **How it showed:** On a node of 512 MiB, 150 or 250 consumers of a backlog of 100 kB rows read nothing. A healthy consumer of 1 kB rows then resumed from a timestamp

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A node is down past a purge's deadline, the purged bound is merged away, and that shard merges again with one that is past the purge
+- Effect: The directory's files and each node's `directory-cache` keep that key after `erased`
+- Workaround: Wait one more erasure deadline.
+
 **Found by:** a model tester of the fixes for watermarks and the ledger, on real processes. The fix of [known-bound-in-watermarks](known-bound-in-watermarks.md) did not cause it, but misses it: `6eb0c2a0` has it too (1 of 1 runs).
 
 **How it showed:** A node with a replica before a purged bound was down past the deadline. The bound was merged away, and `shard merge` then joined the merged shard with the next, whose watermark had passed the purge.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: The directory is unavailable
+- Effect: The backups' ledger stops, and `backup verify` cannot tell that later change files are missing
+- Workaround: Restore its quorum
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** A purge that commits during an outage of the directory does not reach the repository's ledger until the outage ends. `backup

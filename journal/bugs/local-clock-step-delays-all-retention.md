@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: Most clocks of one node's peers are behind for longer than a policy's lag, or while a node starts
+- Effect: All earlier rows under a policy, and backup files, expire later by up to the step, at most by `--keep`; only rows raise an alert
+- Workaround: Remove due rows with `delete-range --written-before`.
+
 **Found by:** a model tester of the fixes for wrong clocks.
 
 **How it showed:** Of five nodes with three replicas, two were 10 minutes behind for 3 s. They shared only one shard, with a third node.

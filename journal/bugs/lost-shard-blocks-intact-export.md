@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: `recover --destroyed-nodes` leaves out the home shard of an unfinished write across shards
+- Effect: Latest reads and exports of its keys in the intact shards time out for ever
+- Workaround: Read the other keys, or use `--at` a time before the failure, which omits the later writes
+
 **Found by:** a model tester of the fixes for recoveries.
 
 **How it showed:** Clients wrote batches across shards as the power failed, and one shard lost its majority. After `recover --destroyed-nodes`, exports and

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: `recover` has left a shard unavailable, and the last row with the next shard's start key as a prefix is deleted
+- Effect: That key stays on the disks, and purges from it to the next remaining row do not become `erased`
+- Workaround: Export into a new cluster
+
 **Found by:** the model that fixed [the limit of a lost shard's own bound](lost-shard-bound-blocks-erasure.md), by reading, and then once on real processes.
 
 **How it showed:** With `["b/", "c/")` lost, a purge of all rows of `c/` was still `committed` after four deadlines. The receipt is right, because the bound `c/` remains.

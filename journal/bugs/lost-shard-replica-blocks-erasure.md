@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: `recover` has left a shard unavailable, and a node lacks its table or manifest, or its last replica has a write across shards, a seal, a hold or a merge
+- Effect: Purges of other shards do not become `erased`
+- Workaround: Empty the node that the receipt names and declare it destroyed (untested), or export into a new cluster
+
 **Found by:** the model that fixed [the recovery beside a lost majority](lost-shard-blocks-recovery.md), in the simulation.
 
 **How it showed:** After `recover --destroyed-nodes` and `recover finish`, a purge in an intact shard was not `erased` after four deadlines. Its receipt named the node with

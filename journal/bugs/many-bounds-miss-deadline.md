@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: One purge covers a thousand shard bounds, or a hundred on slow disks, with an `--erasure-deadline` of under a minute
+- Effect: It is erased after its deadline; the receipt says so
+- Workaround: Allow for one merge per bound in the deadline. The default of 24 hours does.
+
 **Found by:** a model tester who checked a record of clients' requests against the promises.
 
 **How it showed:** One purge covered 500 shards of one row each, with `--history 4s` and `--erasure-deadline 30s`. On five local nodes it was `erased`

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: After a power loss, a shard returns later than its neighbor, their deleted bound is due for erasure, and no change file is written for a sixteenth of the time between `--history` and `--erasure-deadline`
+- Effect: The delay cannot be restored, nor the default until a new base
+- Workaround: Wait for the new base.
+
 **Found by:** a model tester of the [log gaps](lost-purge-reported-erased.md). No release has it.
 
 **How it showed:** After a power loss, one shard returned 12 s after its neighbor, and they merged within seconds. The default restore was refused for 8 s with `a shard has lost writes`,

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A node starts without a table of a held shard
+- Effect: Erased purges of other spans, since the hold, are `committed` until the repair, and are then dated late
+- Workaround: Keep the first `erased_timestamp` as evidence
+
 **Found by:** a model tester of the fix of [restart-reverts-erased-receipts](restart-reverts-erased-receipts.md). Release 0.12.0 has it too.
 
 **How it showed:** A legal hold existed, and a later purge in another shard was `erased`. One node started without a table of the held shard. The receipt returned to `committed` with `restored_disk`,

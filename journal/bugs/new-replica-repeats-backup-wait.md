@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: The repository fails, a shard is down until shortly before a purge's deadline, and it then splits or its nodes restart
+- Effect: That purge is erased up to a minute late
+- Workaround: Leave a minute's margin in `--erasure-deadline`
+
 **Found by:** a model tester of the fix of [backup-wait-misses-erasure-deadline](backup-wait-misses-erasure-deadline.md). Release 0.12.0 has it too.
 
 **How it showed:** With `--history 120s --erasure-deadline 160s`, the repository failed, and a purge's shard was down until 48 s before the deadline. One split or restart then left the value readable

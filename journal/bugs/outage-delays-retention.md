@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Erasure and access
+- Trigger: All machines are off together
+- Effect: Earlier rows under a policy, and backup files, expire later by the outage's length; only rows raise an alert
+- Workaround: Remove due rows with `delete-range --written-before`.
+
 **Found by:** a model developer, while fixing [the removal of young rows](clock-step-removes-young-rows.md).
 
 **How it showed:** All machines were off for a minute, with right clocks. A row under a policy of one minute stayed for about a minute after their start,

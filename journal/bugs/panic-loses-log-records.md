@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A node panics
+- Effect: Its last log records can be missing; the stack trace is not affected
+- Workaround: None
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** By reading. No input is known that makes an unchanged node panic.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Lost data and wrong answers
+- Trigger: All planned purges of a policy leave the history at the prompt of `purge undo`
+- Effect: It exits with 2, although a later purge of that policy can still be undone
+- Workaround: Repeat it at once, with `--yes`
+
 **Found by:** a model tester of the fixes for an undo's holds. Release 0.12.0 has it too.
 
 **How it showed:** All planned purges of a policy left the history at the prompt of `purge undo`, while the policy purged 100 more rows. The undo exited with 2 and changed nothing, in three of three runs.

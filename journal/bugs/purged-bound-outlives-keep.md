@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A row is purged while a scheduled base of its shard is in progress, or it starts a shard whose base is older than the previous shard's; or one shard's base takes longer than `--every`
+- Effect: The repository can keep its key, without the value, beyond `--keep`: by up to `--every` in the first two cases, and indefinitely in the third
+- Workaround: Keep personal data out of keys. For the third case, choose `--every` well above the time to read one shard at `--backup-rate`.
+
 **Found by:** a model tester of the fixes for bases, on real processes. Release 0.12.0 has it if a run outlasts `--history` and, by reading, for shards above 256 MiB.
 [Shorter runs](slow-run-never-published.md) extended it to small shards.
 

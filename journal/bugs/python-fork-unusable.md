@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: A Python process forks while a `Client` is open
+- Effect: The child cannot use any `Client`
+- Workaround: Use `spawn` or `forkserver`
+
 **Found** by a model tester of the clients. With a client open in the parent, the new client of each child timed out, hung or aborted.
 
 **Cause.** The child inherits the locks of gRPC's core without its threads.

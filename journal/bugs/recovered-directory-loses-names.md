@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: `recover` or a restore loses the name of a purge that neither the ledger nor its home shard remembers, such as an interrupted one, and the purge is rerun after `recover finish`
+- Effect: The rerun takes a new cutoff, and removes newer rows
+- Workaround: Rerun such purges with their first `--cutoff` before `recover finish`.
+
 **Found by:** a model that read the code. A scripted simulation then showed it.
 
 **How it showed:** A named purge committed on a shard of other nodes than the directory's. `recover` gave up its claim and its receipt. The rerun found a free name, took a new

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: `recover` runs with an old disk, while the missing nodes have a quorum behind a partition, and write to no backup repository during the command
+- Effect: They keep serving the clients that have not reached the successor, until they see it in a repository. It never gets those writes
+- Workaround: Stop the missing nodes before `recover`
+
 **Found by** a model review, and reproduced in a store test. A shard split, and a move gave the child a quorum on three nodes. Those were partitioned from the other three,
 which returned to disks from before the split, and were recovered. The child kept acknowledging writes. They were reported and discarded when its nodes saw the recovered descriptor.
 

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: A cluster is recovered, and the row from which a shard's bound was taken is deleted later
+- Effect: Each node's file `recovery` keeps that key prefix
+- Workaround: Export and import into a new cluster.
+
 **Found by:** a model review of [purged bounds](split-key-outlives-erasure.md), and reproduced in the simulation.
 
 **How it showed:** A shard began at a row's key, and the cluster was recovered. The row was purged afterwards. When the receipt said `erased`, the bound had left every

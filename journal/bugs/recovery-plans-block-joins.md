@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: The plans of all recoveries exceed 2 GiB, or cannot be sent within 15 s
+- Effect: No node can join
+- Workaround: Restore a backup into a new cluster
+
 **Found by:** a model tester of earlier leads.
 
 **How it showed:** After eight recoveries of a cluster with 300 bounds of 4 KB, a new node logged "received message larger than max" for good. By

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Gaps in the tests
+- Trigger: A history is longer than the bounds of the exhaustive check of rejoin
+- Effect: The check omits it
+- Workaround: None
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** By reading.

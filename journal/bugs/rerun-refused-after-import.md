@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: An import gives a named batch's key another value with the batch's timestamp, by an undo, or after an unnamed point delete if the batch precedes a restore or cluster version 5; then a rerun beyond `--history`
+- Effect: The identical rerun is refused, and writes nothing
+- Workaround: The error names the committed purge. Do not repeat it under another name.
+
 **Found by:** a model tester who compared reruns with a model.
 
 **How it showed:** An import gave one of the batch's keys another value with the original timestamp. Beyond `--history` the rerun was refused, with the advice to choose another name.

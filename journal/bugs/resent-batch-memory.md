@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A client resends a cross-shard batch of about 800,000 keys to nodes that are short of CPU
+- Effect: Nodes of 256 MiB reach 1.8 times `--memory`, although the batch is refused
+- Workaround: Write smaller batches
+
 **Found by:** a model tester of earlier fixes.
 
 **How it showed:** Beside 40 busy loops on four cores, one client wrote a batch of 838,860 keys three times. Nodes of 256 MiB peaked at 339 to 463

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: All voters' disks are full, large purges continue until one is refused, and the nodes then restart about 15 times or more
+- Effect: A node exhausts its ballast and does not start, or reads time out
+- Workaround: Free space on that volume
+
 **Found by:** a model tester of earlier leads.
 
 **How it showed:** On volumes that another program had filled, with about 1 MiB of ballast left after purges, a node failed to open its log after 23

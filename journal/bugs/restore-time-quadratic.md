@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: A shard's changes since its base far exceed 128 MiB, or 6% of `--memory` if that is less
+- Effect: A restore's time grows with their square
+- Workaround: Take bases more often, and one after a bulk load; restore on nodes with at least 3 GiB
+
 **Found by:** the project's own review; the journal admitted it.
 
 **How it showed:** In the test, ten times the changes make a restore read 100 times the bytes. No large restore was timed.

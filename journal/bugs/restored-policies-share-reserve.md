@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Erasure and access
+- Trigger: After a restore, a shard's tombstone budget is full, and one tenant's policies have used the reserve that restored policies share
+- Effect: Other restored policies there remove no rows, for up to `--history`
+- Workaround: Set the policy again
+
 **Found by:** the project's own review of [the reserves of policies](policies-share-tombstone-reserve.md).
 
 **How it showed:** By reading: after a restore, one tenant's policies can again use up the reserve of another's in a shard whose tombstone budget is full.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: Writes with new client IDs exceed the budget of results; after splits and a restart, each part counts all of its parent's
+- Effect: A retry after 30 s gets `REQUEST_EXPIRED`, so its outcome stays unknown
+- Workaround: Reuse client IDs, as the clients do, or raise `--memory`
+
 **Found by:** the project's own review; the journal admitted it, and a model tester of earlier leads showed it on real processes.
 
 **How it showed:** On a node of 64 MiB, up to 400,000 writes with other client IDs followed one write. After 35 s its retry got `REQUEST_EXPIRED`

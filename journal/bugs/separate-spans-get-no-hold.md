@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: A tenant undoes a purge of over 16 spans, lacks the keys between them, and is delayed after the mark until the purge leaves the history
+- Effect: The purge is `undone`, and its remaining rows are lost; the command has printed that it has no hold
+- Workaround: Undo such a purge as an administrator
+
 **Found by:** a model tester of the fixes for undos. Release 0.12.0 has it too.
 
 **How it showed:** A user with all permissions on `a/` and `c/` undid a batch that had purged both. After the mark, the command was paused or interrupted until the purge had left the history.

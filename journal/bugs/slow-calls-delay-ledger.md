@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: The repository refuses the segments of the directory's leader, and its successor's first calls take about 20 s in total
+- Effect: The ledger lags over 30 s, so the loss of the cluster then can lose older purges
+- Workaround: Repair the node that `status` names
+
 **Found by:** a model developer, who ran `TestLeaderHandsOverIfOnlySomeOfItsFilesAreRefused/segments` on other seeds. Another reproduced it on real processes.
 
 **How it showed:** The repository refuses the segments of the directory's leader, and is slow for its successor. `ledger_timestamp` then gets over 30 s old.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Lost data and wrong answers
+- Trigger: Most clocks are behind during `retention set`
+- Effect: Its preview and limits omit the rows that became due within that error; the policy removes them later
+- Workaround: Correct the clocks first
+
 **Found by:** a model tester of limits, roles and retention.
 
 **How it showed:** Three of five clocks stepped back by 60 s. The preview of `retention set` said 0 rows, and the policy passed a limit that had refused it. With right clocks it removed all 20 rows, in three of three runs.

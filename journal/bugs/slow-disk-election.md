@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Slow operations
+- Trigger: A leader fails while every disk takes seconds to sync
+- Effect: The election takes about ten syncs
+- Workaround: None
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** With syncs of 2 s that began up to 2 s apart, 100 simulated trials took a median of 11.6 s from the leader's death to the

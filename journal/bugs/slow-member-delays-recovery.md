@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: A node that takes part in `recover` has a very slow link
+- Effect: Some shards have no leader for 20 s or more
+- Workaround: Repair the link, or stop that node before `recover`
+
 **Found by:** the simulation, in seed 70038088 of 40,000 at `9c1759f`.
 
 **How it showed:** One node was paused and one degraded, and the directory had four unverified replicas and no leader for 10 s. The trace shows that

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Slow operations
+- Trigger: Single operations on three `tables/` volumes of a shard keep taking over 2 s
+- Effect: `status` alternates between `AVAILABLE` and `UNAVAILABLE`
+- Workaround: Lower the load, or use faster volumes
+
 **Found by:** a model tester of splits and disks.
 
 **How it showed:** During imports into five nodes whose `tables/` devices all wrote 2 MiB/s, six shards had 52 to 55 elections in 70 s, against

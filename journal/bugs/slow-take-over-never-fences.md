@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: The writer runs, and each request of the restoring cluster to the repository takes about 2 s or more
+- Effect: `--take-over --fence-running-writer` does not finish, although [its load of the ledger does](slow-reader-never-loads-ledger.md)
+- Workaround: Stop the writer first
+
 **Found by:** a model tester of the fixes for watermarks and the ledger, on real processes. The fix of [slow-calls-delay-ledger](slow-calls-delay-ledger.md) (`c04181ab`) caused it for idle writers.
 By reading, `6eb0c2a0` has it under frequent purges. The fix of [slow-reader-never-loads-ledger](slow-reader-never-loads-ledger.md) covers only the load that precedes it.
 

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: A follower is too slow, or one shard takes most of its disk
+- Effect: Its catch-up or compaction does not finish, so purges neither free nor erase its rows
+- Workaround: Free space, add a node, or lower the load or `--split-size`
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** A move off full disks had not ended after a minute, and ended once space was freed. The journal also reports followers

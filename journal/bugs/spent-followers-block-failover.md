@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: Two full disks of a shard have no space for its new rows, and then a third node fails
+- Effect: The shard stops, including its latest reads
+- Workaround: Free space on one of those disks, or bring the third node back
+
 **Found by:** a model tester of [the log budget](full-leader-cannot-restart.md).
 
 **How it showed:** Two followers of five had 2 MiB free while 300 purges ran. After the healthy leader was killed, a successor won the election, but every latest get

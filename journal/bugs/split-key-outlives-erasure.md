@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: An operator chose a shard's bound at a row's key, and the row was deleted before cluster version 4
+- Effect: The bound keeps that key
+- Workaround: Run `tidemark shard merge`.
+
 **Found by:** a model review, and reproduced in the simulation.
 
 **How it showed:** A shard split at the key that it chose itself, and all its rows were purged. When the receipt said `erased`, the node's files still held the

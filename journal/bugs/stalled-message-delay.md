@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Slow operations
+- Trigger: A client stops sending within a message of several MiB
+- Effect: Other large messages to that node wait for seconds
+- Workaround: Send smaller batches
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** A write of 4 MiB took 1.1 s while another connection had sent only the start of its message.

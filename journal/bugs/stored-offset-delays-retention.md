@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A shard takes a write before its leader has first reached the directory. Then another machine leads that has restarted or had not applied the write, or over 32 boots log such writes
+- Effect: All retention is late for one `--keep`, by the time from that write until that restart or election
+- Workaround: After a restart of all nodes, restore the directory's quorum before clients write.
+
 **Found by:** a model tester of the fix of [unreported-clock-step-removes-young-rows](unreported-clock-step-removes-young-rows.md), which caused it. No release has it.
 
 **How it showed:** All nodes restarted, and a shard took a write before the directory had a quorum. Another machine led that shard 45 s later, after an earlier failover

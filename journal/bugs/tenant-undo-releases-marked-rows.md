@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: A user without `read-held` runs `purge undo`, and one of its purges leaves the history before its rows are read
+- Effect: The undo fails after its marks, and the rows are lost unless another user repeats it within an hour
+- Workaround: Grant `read-held` before an undo, or repeat it at once as an administrator
+
 **Found by:** a model tester of the fixes for undos. Release 0.11.0 has it too.
 
 **How it showed:** A user without `read-held` ran `purge undo POLICY_ID`, which marked all purges. One left the history before its rows were read. The command exited with 6

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Outages and crashes
+- Trigger: A user gets its role after other tenants have filled the holds, or over about 600 users may create holds and some fill them
+- Effect: That user's holds and exports are refused
+- Workaround: Release holds, or create the hold as an administrator
+
 **Found by:** the project's own review of the [quota of holds](hold-quota-exhaustion.md).
 
 **How it showed:** In a test of the quota's check, 16 tenants each created holds until they were refused. Another tenant's first small hold

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Lost data and wrong answers
+- Trigger: All voters of a shard return to disks from before `upgrade finalize`, serve, and restart before they reach the directory
+- Effect: A restore can have both the lost writes and the later ones
+- Workaround: Start the directory's nodes first.
+
 **Found by:** a model tester of the [log gaps](lost-purge-reported-erased.md). Release 0.11.0 has the bug for any old disks.
 
 **How it showed:** The voters of a data shard returned to copies from before the finalization, while the directory kept its disks. That exceeds the fault model. A restore had both a lost write and the later ones.

@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+- Group: Erasure and access
+- Trigger: A shard without a quorum has an unfinished write
+- Effect: No purge is reported `erased`
+- Workaround: Restore the quorum
+
 **Found by:** an earlier review, whose fix was partial.
 
 **How it showed:** No file held the purged row, but the receipt was not `erased` by its deadline while a spare node was down.

@@ -2,6 +2,11 @@
 
 State: open
 
+- Group: Outages and crashes
+- Trigger: Any shard lacks a quorum
+- Effect: Imports with a job older than `--history`, or without an as-of time, time out in healthy shards too
+- Workaround: Repeat the import once that shard serves
+
 **Found by:** a model tester of the record of requests.
 
 **How it showed:** On eight nodes, one shard lost three voters. Two imports of one row into another shard exited with 3 after 30 s, in three of three

@@ -2,6 +2,11 @@
 
 State: unfixable
 
+- Group: Erasure and access
+- Trigger: A node on a restored disk stops before it reaches the cluster
+- Effect: Receipts say `erased` while that disk holds the rows
+- Workaround: Let the node run, or destroy the copy
+
 **Found by:** the project's own review; the manual or the journal admitted it.
 
 **How it showed:** A node started on a copy of its disk from before an erasure, and stopped before it reached the directory. The receipt
