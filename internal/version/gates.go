@@ -7,7 +7,7 @@ const (
 	// FirstClusterVersion is that of every cluster that was created before gates existed.
 	FirstClusterVersion = 1
 	// LatestClusterVersion is the highest version of a Gate.
-	LatestClusterVersion = 6
+	LatestClusterVersion = 7
 )
 
 // Gate names a behavior or format that an earlier release lacks. Its value is the first cluster version that has it.

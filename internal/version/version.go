@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the number of the release that this source is, or will become.
-const Release = "0.13.0"
+const Release = "0.14.0"
 
 // release is set by scripts/release, through the linker.
 var release string
