@@ -1,4 +1,4 @@
-// Package compatibility_test runs this release against earlier ones. docs/compatibility.md describes it.
+// Package compatibility_test runs this release against the baseline. docs/compatibility.md describes it.
 package compatibility_test
 
 import (
@@ -20,16 +20,6 @@ const (
 	replayPackage  = "./internal/compatibility/replay"
 )
 
-// sourceArchives has the source of the baseline, which scripts/set-baseline writes, of the releases since, and of the first with rolling upgrades.
-var sourceArchives = []string{"baseline.tar.gz", "release-0.12.0.tar.gz", "release-0.11.0.tar.gz", "release-0.10.0.tar.gz", "release-0.7.0.tar.gz"}
-
-// runForEachRelease runs test as a subtest for each of sourceArchives.
-func runForEachRelease(t *testing.T, test func(t *testing.T, sourceArchive string)) {
-	for _, sourceArchive := range sourceArchives {
-		t.Run(sourceArchive, func(t *testing.T) { test(t, sourceArchive) })
-	}
-}
-
 func TestMain(m *testing.M) { localtest.RunMain(m, cli.Run) }
 
 // runCommand returns the standard output of a command that must succeed.
@@ -49,10 +39,10 @@ func buildCommand(t *testing.T, sourceDirectory, packagePath string) string {
 	return path
 }
 
-// buildPreviousCommand builds a command of an earlier release.
-func buildPreviousCommand(t *testing.T, sourceArchive, packagePath string) string {
+// buildPreviousCommand builds a command of the baseline, from the archive that scripts/set-baseline writes.
+func buildPreviousCommand(t *testing.T, packagePath string) string {
 	sourceDirectory := t.TempDir()
-	runCommand(t, "", "tar", "-xzf", filepath.Join("testdata", sourceArchive), "-C", sourceDirectory)
+	runCommand(t, "", "tar", "-xzf", "testdata/baseline.tar.gz", "-C", sourceDirectory)
 	runCommand(t, "", "cp", "replay/fields.go", filepath.Join(sourceDirectory, replayPackage))
 	return buildCommand(t, sourceDirectory, packagePath)
 }

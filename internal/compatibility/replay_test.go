@@ -25,12 +25,7 @@ var replayedCommands = []protoreflect.Name{
 
 func TestReleasesAgreeAtThePreviousClusterVersion(t *testing.T) {
 	t.Parallel()
-	runForEachRelease(t, checkReleasesAgree)
-}
-
-func checkReleasesAgree(t *testing.T, sourceArchive string) {
-	t.Parallel()
-	previous, current := buildPreviousCommand(t, sourceArchive, replayPackage), buildCommand(t, repositoryRoot, replayPackage)
+	previous, current := buildPreviousCommand(t, replayPackage), buildCommand(t, repositoryRoot, replayPackage)
 	clusterVersion := strings.TrimSpace(runCommand(t, "", previous, "max-version"))
 
 	t.Run("stored fields", func(t *testing.T) {

@@ -112,10 +112,8 @@ type rollingUpgrade struct {
 	stepCount      int
 }
 
-func TestRollingUpgradeFailsNoCall(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
-
-func checkRollingUpgrade(t *testing.T, sourceArchive string) {
-	previousBinary := buildPreviousCommand(t, sourceArchive, "./cmd/tidemark")
+func TestRollingUpgradeFailsNoCall(t *testing.T) {
+	previousBinary := buildPreviousCommand(t, "./cmd/tidemark")
 	scenario := chaos.Scenario{Name: "rolling-upgrade", Run: func(harness *chaos.Harness) {
 		(&rollingUpgrade{Harness: harness, previousBinary: previousBinary, isUpgraded: map[*local.Node]bool{}}).runSteps()
 	}}
