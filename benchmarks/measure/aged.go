@@ -52,8 +52,8 @@ func (run *run) fillTables(ctx context.Context) error {
 	requiredBytes := run.tableRatio * (run.nodeMemoryMiB<<20 + run.getPageCacheBytes())
 	for {
 		smallestBytes := int64(math.MaxInt64)
-		for _, directory := range run.dataDirectories {
-			_, tableBytes, err := listExtents(directory)
+		for _, node := range run.nodes {
+			_, tableBytes, err := listExtents(node.DataDirectory)
 			if err != nil {
 				return err
 			}
@@ -75,13 +75,13 @@ func (run *run) fillTables(ctx context.Context) error {
 
 // startPageCacheLimiter keeps each node's tables within limitBytes of the kernel's page cache, until stop is called.
 // Unlike a memory cgroup, it needs no privilege.
-func startPageCacheLimiter(ctx context.Context, dataDirectories []string, limitBytes int64) (stop func() error) {
+func startPageCacheLimiter(ctx context.Context, nodes []node, limitBytes int64) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group errgroup.Group
-	for _, directory := range dataDirectories {
+	for _, node := range nodes {
 		group.Go(func() (err error) {
 			for err == nil && workload.SleepFor(ctx, evictionInterval) == nil {
-				err = limitPageCache(directory, limitBytes)
+				err = limitPageCache(node.DataDirectory, limitBytes)
 			}
 			return err
 		})

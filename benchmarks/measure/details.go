@@ -1,104 +1,100 @@
 package main
 
 import (
-	"bytes"
-	"context"
 	"fmt"
-	"io"
-	"log"
+	"maps"
 	"math"
-	"net/http"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/wilvane/tidemark/internal/stagetrace"
 )
 
-// metricSample holds the sums of the nodes' metrics at one time, by name and labels.
-type metricSample struct {
-	time   time.Time
-	values map[string]float64
+// histogram is the increase of one of the nodes' histograms of durations.
+type histogram struct {
+	count, totalSeconds float64
+	// cumulativeCounts is indexed by the upper bound in seconds.
+	cumulativeCounts map[float64]float64
 }
 
-// addMetrics adds the samples of a Prometheus exposition.
-func (sample metricSample) addMetrics(exposition string) {
-	for line := range strings.Lines(exposition) {
-		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil {
-			sample.values[strings.TrimPrefix(name, "tidemark_")] += value
+// getHistogram returns the histogram of a metric that has one label.
+func (interval nodeInterval) getHistogram(metricName, labelName, labelValue string) histogram {
+	getName := func(suffix string) string {
+		return fmt.Sprintf("%s_%s{%s=%q", metricName, suffix, labelName, labelValue)
+	}
+	result := histogram{interval.Increases[getName("count")+"}"], interval.Increases[getName("sum")+"}"], map[float64]float64{}}
+	for name, count := range interval.Increases {
+		if text, isBucket := strings.CutPrefix(name, getName("bucket")+`,le="`); isBucket {
+			bound, _ := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64)
+			result.cumulativeCounts[bound] = count
 		}
 	}
+	return result
 }
 
-func fetchMetrics(ctx context.Context, address string) (string, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-	if err != nil {
-		return "", err
-	}
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	exposition, err := io.ReadAll(response.Body)
-	return string(exposition), err
+func (interval nodeInterval) getStage(stage stagetrace.Stage) histogram {
+	return interval.getHistogram("stage_duration_seconds", "stage", stage.String())
 }
 
-// detailSampler receives a generator's progress, and samples the nodes after the first measured second and after the last.
-type detailSampler struct {
-	ctx       context.Context
-	addresses []string
-	samples   []metricSample
+func (interval nodeInterval) getRequests(operation string) histogram {
+	return interval.getHistogram("request_duration_seconds", "operation", operation)
 }
 
-func (sampler *detailSampler) Write(progress []byte) (int, error) {
-	markers := []string{" run ", "reading the checked tenants"}
-	if count := len(sampler.samples); count < len(markers) && bytes.Contains(progress, []byte(markers[count])) {
-		sample := metricSample{time.Now(), map[string]float64{}}
-		for _, address := range sampler.addresses {
-			exposition, err := fetchMetrics(sampler.ctx, address)
-			if err != nil {
-				log.Printf("--details is incomplete: %v", err)
-			}
-			sample.addMetrics(exposition)
+func (histogram histogram) getMeanMs() float64 {
+	return 1000 * histogram.totalSeconds / histogram.count
+}
+
+// getBoundMs returns the upper bound of the bucket that holds the quantile.
+func (histogram histogram) getBoundMs(quantile float64) float64 {
+	for _, bound := range slices.Sorted(maps.Keys(histogram.cumulativeCounts)) {
+		if histogram.cumulativeCounts[bound] >= quantile*histogram.count {
+			return 1000 * bound
 		}
-		sampler.samples = append(sampler.samples, sample)
 	}
-	return len(progress), nil
+	return math.Inf(1)
 }
 
-// formatDetails returns the stages and the costs between two samples of nodeCount nodes.
-func formatDetails(first, last metricSample, nodeCount int, rowsPerSecond float64) string {
-	getIncrease := func(name string) float64 { return last.values[name] - first.values[name] }
-	seconds := last.time.Sub(first.time).Seconds()
+// formatNodeWork returns the evidence that a point flushed and compacted, and how evenly it loaded the nodes.
+func formatNodeWork(intervals []nodeInterval) string {
+	total, busiest := sumIntervals(intervals), intervals[0]
+	for _, interval := range intervals {
+		if interval.getRate(cpuMetric) > busiest.getRate(cpuMetric) {
+			busiest = interval
+		}
+	}
+	return fmt.Sprintf("  %d nodes in %.0f s: %.0f flushes of %.0f MiB, %.0f compactions of %.0f MiB, %.0f leader transfers; "+
+		"the busiest has %.2f cores, a loop %.0f%% busy and %.0f%% of the writes",
+		len(intervals), total.Seconds, total.Increases["store_engine_checkpoint_count"], total.Increases["store_engine_flushed_bytes"]/(1<<20),
+		total.Increases["store_engine_compaction_count"], total.Increases["store_engine_compacted_bytes"]/(1<<20),
+		total.Increases["store_replicas_leader_transfers"], busiest.getRate(cpuMetric), 100*busiest.getRate(loopMetric),
+		100*busiest.getRequests("write").count/total.getRequests("write").count)
+}
+
+const cpuMetric, loopMetric = "process_cpu_seconds_total", "loop_busy_time_seconds"
+
+// formatDetails returns the stages and the costs of the nodes.
+func formatDetails(intervals []nodeInterval, rowsPerSecond float64) string {
+	total := sumIntervals(intervals)
 	var output strings.Builder
 	output.WriteString("  mean ms (bound of p99):")
 	for stage := range stagetrace.StageCount {
-		getName := func(suffix string) string { return fmt.Sprintf("stage_duration_seconds_%s{stage=%q", suffix, stage) }
-		count, p99Bound := getIncrease(getName("count")+"}"), math.Inf(1)
-		for name := range last.values {
-			if text, isBucket := strings.CutPrefix(name, getName("bucket")+`,le="`); isBucket && getIncrease(name) >= 0.99*count {
-				bound, _ := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64)
-				p99Bound = min(p99Bound, bound)
-			}
-		}
-		if count > 0 {
-			fmt.Fprintf(&output, " %s %.2f (%.3g)", stage, 1000*getIncrease(getName("sum")+"}")/count, 1000*p99Bound)
+		if histogram := total.getStage(stage); histogram.count > 0 {
+			fmt.Fprintf(&output, " %s %.2f (%.3g)", stage, histogram.getMeanMs(), histogram.getBoundMs(0.99))
 		}
 	}
 	printRatios := func(title string, divisor float64, counters [][2]string) {
 		fmt.Fprintf(&output, "\n  %s:", title)
 		for _, counter := range counters {
-			fmt.Fprintf(&output, " %s %.4g", counter[0], getIncrease(counter[1])/divisor)
+			fmt.Fprintf(&output, " %s %.4g", counter[0], total.getRate(counter[1])/divisor)
 		}
 	}
-	printRatios("per node and second", seconds*float64(nodeCount), [][2]string{
-		{"cycles", "loop_cycle_count"}, {"paced", "loop_paced_cycle_count"}, {"busy", "loop_busy_time_seconds"},
+	printRatios("per node and second", float64(len(intervals)), [][2]string{
+		{"cycles", "loop_cycle_count"}, {"paced", "loop_paced_cycle_count"}, {"busy", loopMetric},
 		{"syncs", "store_log_sync_count"}, {"syncing", "store_log_sync_time_seconds"},
 		{"peer_sends", "transport_write_call_count"}, {"entries", "store_replicas_proposed_entries"}, {"hedges", "store_replicas_hedges"},
 	})
-	printRatios("bytes per row", seconds*rowsPerSecond, [][2]string{
+	printRatios("bytes per row", rowsPerSecond, [][2]string{
 		{"log", "store_log_written_bytes"}, {"flush", "store_engine_flushed_bytes"}, {"compaction", "store_engine_compacted_bytes"},
 		{"allocated", "go_memstats_alloc_bytes_total"},
 	})

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,12 @@ import (
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
-// postgresServer is the value of --servers that selects experiments/postgres-comparison.
-const postgresServer = "postgres"
+const (
+	// postgresServer is the value of --servers that selects experiments/postgres-comparison.
+	postgresServer = "postgres"
+	// ownGenerator is the value of --generator that runs each server's own.
+	ownGenerator = "own"
+)
 
 type options struct {
 	point
@@ -29,7 +34,7 @@ type options struct {
 	seed                              uint64
 	serverCores, generatorCores       string
 	usesTLS, printsDetails, hasBackup bool
-	generator                         string
+	generator, reportDirectory        string
 	postgresWorkerCount               uint8
 	clusterDirectory                  string
 	tableRatio                        int64
@@ -61,17 +66,23 @@ func parseOptions(arguments []string) (*options, error) {
 	parsed := &options{pointName: arguments[0], point: points[arguments[0]]}
 	flags := pflag.NewFlagSet("measure "+parsed.pointName, pflag.ContinueOnError)
 	flags.StringSliceVar(&parsed.servers, "servers", []string{"."}, "each a tidemark executable, '.' to build this checkout, or 'postgres'")
-	flags.StringVar(&parsed.generator, "generator", "", "the tidemark executable that generates the load (default: each server's own)")
+	flags.StringVar(&parsed.generator, "generator", "", "the tidemark executable that generates the load, or 'own' for each server's (default: the first server)")
+	flags.IntVar(&parsed.processCount, "generator-processes", max(1, parsed.processCount), "the generators that this command runs")
+	flags.StringVar(&parsed.reportDirectory, "report-dir", filepath.Join(os.TempDir(), "tidemark-measure-reports"),
+		"keep the reports and logs of each run with a failed call or a violation under this directory")
 	flags.BoolVar(&parsed.printsDetails, "details", false, "also print the stages of requests, and the work per second and per row")
 	flags.StringSliceVar(&parsed.shapeNames, "shapes", []string{"messaging"}, fmt.Sprint("'all', or some of ", listNames(shapes)))
 	flags.IntVar(&parsed.roundCount, "rounds", 1, "the runs of each server on each shape")
 	flags.Uint64Var(&parsed.seed, "seed", 1, "the seed of the first round")
-	flags.DurationVar(&parsed.preload, "preload", parsed.preload, "first fill the channels at 100,000 rows/s for this long")
+	flags.DurationVar(&parsed.preload, "preload", parsed.preload, "first fill the channels for this long, at 100,000 rows/s, or 5,000 per node if that is more")
 	flags.DurationVar(&parsed.warmUp, "warm-up", parsed.warmUp, "the time under load before the measurement")
 	flags.DurationVar(&parsed.duration, "duration", parsed.duration, "the measured time; 0 only prepares the cluster")
 	flags.StringVar(&parsed.serverCores, "cores", "", "the servers' CPUs, such as 0-4 (default: those of this process)")
 	flags.StringVar(&parsed.generatorCores, "generator-cores", "", "the CPUs of the generator and the checker")
 	flags.IntVar(&parsed.nodeCount, "nodes", parsed.nodeCount, "the number of nodes; the rate and the shards are in proportion")
+	flags.IntVar(&parsed.shardsPerNode, "shards-per-node", parsed.shardsPerNode, "the number of shards, divided by the number of nodes")
+	flags.IntVar(&parsed.ratePerNode, "rate-per-node", parsed.ratePerNode, "the offered rows per second and node; 0 keeps --concurrency calls in flight")
+	flags.IntVar(&parsed.concurrency, "concurrency", parsed.concurrency, "the most calls in flight, over all generators; 0 is the generator's default")
 	flags.IntVar(&parsed.clientCount, "clients", parsed.clientCount, "the number of clients, over all generators")
 	flags.Int64Var(&parsed.nodeMemoryMiB, "node-memory-mib", parsed.nodeMemoryMiB, "each node's --memory; 0 divides half of the machine's")
 	flags.Int64Var(&parsed.tableRatio, "table-ratio", 5, "for aged: the least ratio of a node's tables to its memory and page cache")
@@ -102,17 +113,18 @@ func (options *options) validateOptions() error {
 	for name, count := range map[string]int{
 		"--servers": len(options.servers), "--shapes": len(options.shapeNames), "--rounds": options.roundCount,
 		"--nodes": options.nodeCount, "--clients": options.clientCount, "--generator-count": options.generatorCount,
+		"--generator-processes": options.processCount, "--shards-per-node": options.shardsPerNode,
 	} {
 		if count < 1 {
 			return fmt.Errorf("%s has a count of %d, expected at least 1", name, count)
 		}
 	}
-	needsTidemark := options.isAged || options.usesTLS || options.nodeCount != 5 || options.endpoints+options.clusterDirectory != ""
+	needsTidemark := options.isAged || options.hasOneLeader || options.usesTLS || options.nodeCount != 5 || options.endpoints+options.clusterDirectory != ""
 	switch {
 	case needsTidemark && slices.Contains(options.servers, postgresServer):
-		return errors.New("--servers has postgres, which supports neither the point aged nor --tls, --nodes, --dir or --endpoints")
-	case options.printsDetails && (options.usesTLS || options.endpoints != ""):
-		return errors.New("--details supports neither --tls nor --endpoints")
+		return errors.New("--servers has postgres, which supports neither aged and one-leader nor --tls, --nodes, --dir or --endpoints")
+	case options.hasOneLeader && options.nodeCount > 5:
+		return fmt.Errorf("--nodes is %d, expected at most 5 for the point one-leader", options.nodeCount)
 	case options.hasBackup && (options.endpoints+options.clusterDirectory != "" || slices.Contains(options.servers, postgresServer)):
 		return errors.New("--backup supports neither postgres nor --dir or --endpoints")
 	case options.generatorCount > 1 && options.endpoints == "":
@@ -141,18 +153,18 @@ func runRounds(ctx context.Context, options *options) error {
 			return err
 		}
 	}
+	if index := slices.IndexFunc(options.servers, func(server string) bool { return server != postgresServer }); index >= 0 {
+		options.generator = cmp.Or(options.generator, executables[index])
+	}
 	var results []result
 	for round := range options.roundCount {
 		for _, shapeName := range options.shapeNames {
 			for index, executable := range executables {
 				run := &run{options: options, serverIndex: index, executable: executable, shapeName: shapeName, round: round}
-				report, err := run.measureServer(ctx, directory)
-				if report != nil {
-					results = append(results, result{shapeName, index, report})
-					fmt.Println(formatResult(options, results[len(results)-1]))
-					if len(run.samples) == 2 {
-						fmt.Println(formatDetails(run.samples[0], run.samples[1], run.nodeCount, report.RowsPerSecond))
-					}
+				load, err := run.measureServer(ctx, directory)
+				if load != nil {
+					results = append(results, result{shapeName, index, load.mergeReports()})
+					run.printResult(results[len(results)-1], load)
 				}
 				if err != nil {
 					return err

@@ -19,7 +19,7 @@ func TestEveryPointAndShapeIsValidTraffic(t *testing.T) {
 			config, flags := workload.NewConfig(), pflag.NewFlagSet("", pflag.ContinueOnError)
 			config.AddTrafficFlags(flags)
 			flags.DurationVar(&config.Retention, "retention", config.Retention, "")
-			require.NoError(t, flags.Parse((&run{options: options, shapeName: shapeName}).getTrafficFlags()))
+			require.NoError(t, flags.Parse((&run{options: options, shapeName: shapeName}).getTrafficFlags(1)))
 			require.NoError(t, config.Validate())
 			require.Equal(t, 7, config.PageRowCount)
 		}

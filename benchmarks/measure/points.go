@@ -9,13 +9,17 @@ import (
 // point is a cluster and its load.
 type point struct {
 	nodeCount, shardsPerNode, clientCount int
-	// ratePerNode is in rows per second. Zero selects a closed loop.
-	ratePerNode                int
+	// processCount is the number of generators that one command runs, or zero for one.
+	processCount int
+	// ratePerNode is in rows per second. Zero selects a closed loop, with concurrency calls in flight.
+	ratePerNode, concurrency   int
 	nodeMemoryMiB              int64
 	preload, warmUp, duration  time.Duration
 	serverFlags, workloadFlags string
 	// isAged fills the tables far beyond the nodes' memory, and limits their use of the kernel's page cache.
 	isAged bool
+	// hasOneLeader transfers every leadership to one node.
+	hasOneLeader bool
 }
 
 const shortHistoryFlags = "--history=30s --erasure-deadline=2m"
@@ -26,24 +30,40 @@ var points = map[string]point{
 		nodeCount: 5, shardsPerNode: 2, clientCount: 24, ratePerNode: 50_000, warmUp: 150 * time.Second, duration: time.Minute,
 		serverFlags: shortHistoryFlags, workloadFlags: "--tenants=6000 --retention=60s",
 	},
-	// Each node has its share of 470,000 rows/s and 9,000 shards on 120 nodes.
-	"fleet-rate": newFleetPoint(20, 3917),
+	"fleet-rate": newFleetPoint(20, fleetRatePerNode, ""),
 	// The fivefold peak of that rate. With more nodes, the generator and the servers need over 32 cores.
-	"fleet-peak": newFleetPoint(9, 5*3917),
-	"aged":       newAgePoint(true),
-	"young":      newAgePoint(false),
-	"light":      newShortPoint(200, 2000, ""),
-	"saturated":  newShortPoint(200, 0, "--concurrency=1024"),
-	"callers":    newShortPoint(1, 0, "--callers=16"),
+	"fleet-peak": newFleetPoint(9, 5*fleetRatePerNode, ""),
+	// The peak begins 5 s after the warm-up, and leaves 15 s of the run for the recovery.
+	"fleet-burst": newFleetPoint(9, fleetRatePerNode, "--burst-factor=5 --burst-duration=10s --burst-period=30s"),
+	"aged":        newAgePoint(true),
+	"young":       newAgePoint(false),
+	"light":       newShortPoint(200, 2000, ""),
+	"saturated":   newSaturatedPoint(2, false),
+	"one-leader":  newSaturatedPoint(1, true),
+	"callers":     newShortPoint(1, 0, "--callers=16"),
 	// A burst reaches 80% of the rate of peak.
 	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
 }
 
-func newFleetPoint(nodeCount, ratePerNode int) point {
+// fleetRatePerNode and the 75 shards of a fleet point are a node's share of 470,000 rows/s and 9,000 shards on 120 nodes.
+const fleetRatePerNode = 3917
+
+// newFleetPoint gives the nodes so little memory that they flush and compact throughout the run. See journal/operating-points.md.
+func newFleetPoint(nodeCount, ratePerNode int, workloadFlags string) point {
 	return point{
-		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode,
-		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
+		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode, nodeMemoryMiB: 256,
+		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000 " + workloadFlags,
 	}
+}
+
+// newSaturatedPoint keeps enough calls in flight that the nodes limit the throughput, and not the latency.
+func newSaturatedPoint(processCount int, hasOneLeader bool) point {
+	saturated := newShortPoint(24, 0, "")
+	saturated.concurrency, saturated.processCount, saturated.hasOneLeader = 8192, processCount, hasOneLeader
+	if hasOneLeader {
+		saturated.serverFlags = "--disable-balancing"
+	}
+	return saturated
 }
 
 // newAgePoint gives each node the rows and the tenants that the replicas of a fleet's node have.

@@ -89,7 +89,7 @@ func (counters *counters) recordCall(kind operation, latency time.Duration, rowC
 		counters.readRowCount += int64(rowCount)
 	case err == nil:
 		counters.rowCount += int64(rowCount)
-	case !errors.Is(err, client.ErrPreconditionFailed):
+	case isFailure(err):
 		counters.errorCounts[kind]++
 		counters.lastError = err
 		switch {

@@ -41,6 +41,8 @@ type Report struct {
 	Check          Check `json:"check"`
 	// IsReadBackComplete is false if some rows of the checked tenants were not read after the run.
 	IsReadBackComplete bool `json:"read_back_complete"`
+	// FailedCalls lists the first ones, including those of the warm-up.
+	FailedCalls []FailedCall `json:"failed_calls,omitempty"`
 	// Feed is nil for a run without feeds.
 	Feed *FeedReport `json:"feed,omitempty"`
 }
@@ -90,7 +92,7 @@ func Run(ctx context.Context, database Database, config Config, schedule Schedul
 	isComplete := verifyError == nil && time.Now().Before(deadline)
 	check := runner.Close()
 	return &Report{
-		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate, Feed: feedReport,
+		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate, Feed: feedReport, FailedCalls: runner.failedCalls.listCalls(),
 		Measurement: measurement, ViolationCount: check.ViolationCount, Check: check, IsReadBackComplete: isComplete,
 	}, errors.Join(startError, stopError, verifyError, feedError)
 }

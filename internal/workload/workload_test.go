@@ -235,6 +235,22 @@ func testStalledRun(t *testing.T) {
 	require.InEpsilon(t, 2.08/1.11*1000, report.RowsPerCoreSecond, 0.1)
 }
 
+func TestReportListsTheFailedCallsOfTheWarmUp(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		config, database := NewConfig(), &memoryDatabase{unknownOutcomePeriod: 2}
+		config.TenantCount, config.Rate = 20, 1000
+		report, err := Run(t.Context(), database, config, Schedule{WarmUp: time.Second, Duration: time.Second, OnProgress: func(Progress) {
+			database.mutex.Lock()
+			defer database.mutex.Unlock()
+			database.unknownOutcomePeriod = 0
+		}})
+		require.NoError(t, err)
+		require.Zero(t, report.ErrorCount)
+		require.Len(t, report.FailedCalls, maxFailedCallCount)
+		require.Equal(t, client.ErrOutcomeUnknown.Error(), report.FailedCalls[0].Error)
+	})
+}
+
 func BenchmarkGenerateRequest(b *testing.B) {
 	generator := newTestGenerator(NewConfig())
 	b.ReportAllocs()
