@@ -3,9 +3,9 @@
 State: partly fixed
 
 - Group: Erasure and access
-- Trigger: A snapshot, as for a corrupt replica, outlasts `--erasure-deadline`
-- Effect: Receipts of other shards wait for it. If its shard has a large log, their purged rows also stay in the logs of both nodes
-- Workaround: Raise `--snapshot-rate` or the deadline
+- Trigger: A snapshot, as for a corrupt replica, outlasts `--erasure-deadline`, or a shard has no leader because three nodes lack its manifest
+- Effect: Receipts of other shards wait for the snapshot. Their purged rows also stay in the logs of those nodes, if the shard has a large log or no leader
+- Workaround: Raise `--snapshot-rate` or the deadline; put the files back, or recover the shard
 
 **Found by:** a model tester of the fix for [corruption that a restart forgot](restart-forgets-corruption.md).
 

@@ -4,7 +4,7 @@ State: partly fixed
 
 - Group: Outages and crashes
 - Trigger: The writer runs, and each request of the restoring cluster to the repository takes about 2 s or more
-- Effect: [`--take-over --fence-running-writer` does not finish](slow-take-over-never-fences.md), although its load of the ledger does
+- Effect: It loads the ledger, but [cannot take it over](slow-take-over-never-fences.md)
 - Workaround: Stop the writer first
 
 **Found by:** a model tester of the fix of [slow-calls-delay-ledger](slow-calls-delay-ledger.md), which extended it to idle writers. Release 0.12.0 has it under frequent purges.
