@@ -53,7 +53,7 @@ func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, see
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
 		return false, err
 	}
-	records := catalog.New()
+	records := catalog.NewForNode(self)
 	for _, record := range cached.Records {
 		records.Put(record)
 	}
@@ -62,12 +62,10 @@ func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, see
 			return member.GetNode() != self && member.IsVoter() && !catalog.IsRemoved(records.GetNode(member.GetNode()))
 		})
 	}
-	if len(records.GetShardIDs()) == 0 {
+	if records.CountShards() == 0 {
 		return hasOtherVoter(seed.GetRoute().GetShard()), nil
 	}
-	return !slices.ContainsFunc(records.GetShardIDs(), func(id identity.ShardID) bool {
-		return records.GetShard(id).FindReplica(self) != nil && !hasOtherVoter(records.GetShard(id))
-	}), nil
+	return !slices.ContainsFunc(slices.Collect(records.ListOwnShards()), func(own *pb.ShardDescriptor) bool { return !hasOtherVoter(own) }), nil
 }
 
 // read returns nil if the file does not exist. That of another cluster counts as damaged: its descriptors would remove replicas.
@@ -116,11 +114,12 @@ func (file *cacheFile) startWrite() {
 		return
 	}
 	directory := file.directory
-	contents := &directorypb.CacheFile{Sequence: directory.sequence, Records: directory.catalog.ListRecords()}
+	contents, records := &directorypb.CacheFile{Sequence: directory.sequence}, directory.catalog.SnapshotRecords()
 	file.isWriting, file.clusterVersion = true, directory.GetClusterVersion()
 	waiters := file.waiters
 	file.waiters = nil
 	directory.options.Executor.Submit(env.TaskFlush, func() {
+		contents.Records = slices.Collect(records)
 		err := file.write(contents)
 		directory.options.Loop.Post(func() {
 			file.isWriting = false

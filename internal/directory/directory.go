@@ -123,7 +123,7 @@ func Open(options Options) (*Directory, error) {
 	options.Tuning = options.Tuning.applyDefaults()
 	directory := &Directory{
 		options:       options,
-		catalog:       catalog.New(),
+		catalog:       catalog.NewForNode(options.NodeID),
 		hints:         map[identity.ShardID]*directorypb.LeaderHint{},
 		seedAddresses: map[identity.NodeID]string{},
 		watchers:      map[string][]func([]byte){},
@@ -165,8 +165,8 @@ func Open(options Options) (*Directory, error) {
 	for _, node := range directory.catalog.ListNodes() {
 		directory.publishAddress(node)
 	}
-	for _, shardID := range directory.catalog.GetShardIDsByStart() { // Any other order takes quadratic time.
-		directory.publishShard(shardID)
+	for descriptor := range directory.catalog.ListShards() {
+		directory.publishShard(descriptor.GetShardID())
 	}
 	if err := directory.checkMembership(); err != nil {
 		return nil, err
@@ -290,7 +290,7 @@ func (directory *Directory) applyRecord(record *directorypb.Record) {
 	directory.sequence = record.Sequence
 	if previousNode != nil && differsOnlyInFaults(previousNode, record.Node) { // Each fault would rewrite every node's cache file.
 		directory.publishAddress(record.Node)
-		directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.GetShardIDs())))
+		directory.cacheFile.scheduleWrite(getRouteWriteDelay(directory.catalog.CountShards()))
 	} else {
 		directory.observeRecord(record)
 	}
@@ -309,7 +309,7 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 	switch {
 	case record.Shard != nil:
 		directory.options.Store.ObserveDescriptor(record.Shard)
-		delay := getRouteWriteDelay(len(directory.catalog.GetShardIDs()))
+		delay := getRouteWriteDelay(directory.catalog.CountShards())
 		if record.Shard.GetShardID() == identity.DirectoryShardID { // After a restart, only the cache may prove a replica of it removed.
 			delay = 0
 		}
@@ -319,7 +319,7 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 			watcher(record.Setting.Value)
 		}
 		if record.Setting.Name == security.RolesSetting { // No process trusts the saved roles, and they may change many times a second.
-			directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.GetShardIDs())))
+			directory.cacheFile.scheduleWrite(getRouteWriteDelay(directory.catalog.CountShards()))
 		} else {
 			directory.cacheFile.scheduleWrite(0)
 		}

@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/service"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -40,11 +43,23 @@ func (directory *Directory) isDedicatedLeader() bool {
 	return directory.service != nil && len(directory.catalog.GetNodeIDs()) >= directory.options.Tuning.DedicatedLeaderNodeCount
 }
 
-// CountOfflineShards returns the number of shards none of whose nodes reports, so that no replica can
-// say that it lacks a leader. It is zero unless this node leads the directory.
-func (directory *Directory) CountOfflineShards() int {
-	if directory.service == nil {
-		return 0
+// PrepareOfflineShardCount returns a function, for any goroutine, that counts the shards none of whose nodes reports, so that
+// no replica can say that it lacks a leader. The count is zero unless this node leads the directory.
+func (directory *Directory) PrepareOfflineShardCount() func() int {
+	var isSilent map[identity.NodeID]bool
+	if directory.service != nil {
+		isSilent = directory.service.FindSilentNodes()
 	}
-	return directory.service.CountOfflineShards(directory.catalog)
+	if len(isSilent) == 0 {
+		return func() int { return 0 }
+	}
+	shards := directory.catalog.SnapshotShards()
+	return func() (count int) {
+		for descriptor := range shards.ListShards() {
+			if !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return !isSilent[replica.GetNode()] }) {
+				count++
+			}
+		}
+		return count
+	}
 }

@@ -12,9 +12,9 @@ import (
 
 // ListMissingReplicas returns the recorded shards of which this node is a voter without a running replica.
 func (directory *Directory) ListMissingReplicas() (missing []*pb.ShardDescriptor) {
-	for _, shardID := range directory.catalog.GetShardIDs() {
-		descriptor := directory.catalog.GetShard(shardID)
-		if own := descriptor.FindReplica(directory.options.NodeID); own.IsVoter() && directory.options.Store.LacksReplica(shardID, own.GetReplicaID()) {
+	for descriptor := range directory.catalog.ListOwnShards() {
+		own := descriptor.FindReplica(directory.options.NodeID)
+		if own.IsVoter() && directory.options.Store.LacksReplica(descriptor.GetShardID(), own.GetReplicaID()) {
 			missing = append(missing, descriptor)
 		}
 	}

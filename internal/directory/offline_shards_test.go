@@ -19,7 +19,7 @@ func TestShardWithoutARunningReplicaIsCounted(t *testing.T) {
 	cluster.world.RunFor(15 * time.Second)
 	countOfflineShards := func() (count int) {
 		for _, node := range cluster.listLiveNodes() {
-			count += node.Directory.CountOfflineShards()
+			count += node.Directory.PrepareOfflineShardCount()()
 		}
 		return count
 	}

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
@@ -126,21 +127,29 @@ func (directory *Directory) CountReplicas() map[identity.NodeID]int {
 // are zero while the directory is unavailable.
 func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
 	directory.callService(&directorypb.ServiceRequest{ListUsages: true}, summaryTimeout, func(response *directorypb.ServiceResponse) {
-		usages := make(map[uint64]*directorypb.ShardUsage, len(response.Usages))
-		for _, usage := range response.Usages {
-			usages[usage.ShardId] = usage
-		}
 		options := &directory.options
-		var statuses []*pb.ShardInfo
-		for _, route := range slices.Concat(options.SystemRoutes.List(keyspan.Span{}), options.Routes.List(keyspan.Span{})) {
-			usage := usages[route.Shard.Id]
-			statuses = append(statuses, &pb.ShardInfo{
-				Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate()),
-				IsMerging: usage.GetIsMerging(), IsManuallySplit: usage.GetIsManuallySplit(),
-			})
-		}
-		done(statuses)
+		systemRoutes, routes := options.SystemRoutes.Clone(), options.Routes.Clone()
+		var shards []*pb.ShardInfo
+		env.RunTask(options.Executor, options.Loop, env.TaskInspect, func() error {
+			shards = describeShards(slices.Concat(systemRoutes.List(keyspan.Span{}), routes.List(keyspan.Span{})), response.Usages)
+			return nil
+		}, func(error) { done(shards) })
 	})
+}
+
+func describeShards(routes []*pb.Route, usages []*directorypb.ShardUsage) (shards []*pb.ShardInfo) {
+	usagesByID := make(map[uint64]*directorypb.ShardUsage, len(usages))
+	for _, usage := range usages {
+		usagesByID[usage.ShardId] = usage
+	}
+	for _, route := range routes {
+		usage := usagesByID[route.Shard.Id]
+		shards = append(shards, &pb.ShardInfo{
+			Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate()),
+			IsMerging: usage.GetIsMerging(), IsManuallySplit: usage.GetIsManuallySplit(),
+		})
+	}
+	return shards
 }
 
 // SplitShard makes key the first key of a shard.

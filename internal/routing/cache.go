@@ -4,8 +4,11 @@ package routing
 
 import (
 	"bytes"
+	"iter"
 	"slices"
-	"sort"
+	"unsafe"
+
+	"github.com/tidwall/btree"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -23,25 +26,66 @@ type Segment struct {
 // Cache maps keys to routes. Routes are immutable: a key's route is replaced, so that a pointer
 // comparison detects a change. Lookups may run concurrently with each other, but not with Update.
 type Cache struct {
-	// segments are sorted and cover every key.
-	segments []Segment
+	// segments cover every key, and are indexed by their start keys.
+	segments *btree.Map[string, Segment]
 }
 
 // NewCache returns a cache without routes.
-func NewCache() *Cache { return &Cache{segments: []Segment{{}}} }
+func NewCache() *Cache {
+	cache := &Cache{segments: &btree.Map[string, Segment]{}}
+	cache.putSegment(Segment{})
+	return cache
+}
+
+// Clone takes constant time, and counts as an Update. The two caches may then be used concurrently.
+func (cache *Cache) Clone() *Cache { return &Cache{segments: cache.segments.Copy()} }
+
+// CountSegments returns the number of segments, with or without a route.
+func (cache *Cache) CountSegments() int { return cache.segments.Len() }
+
+// convertKey shares the memory of key, which must not change while the result is in use.
+func convertKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+func (cache *Cache) putSegment(segment Segment) {
+	cache.segments.Set(convertKey(segment.Span.Start), segment)
+}
 
 // Find returns the route of key, or nil.
 func (cache *Cache) Find(key []byte) *pb.Route { return cache.FindSegment(key).Route }
 
 // FindSegment returns the segment that contains key.
-func (cache *Cache) FindSegment(key []byte) Segment { return cache.segments[cache.findIndex(key)] }
+func (cache *Cache) FindSegment(key []byte) (found Segment) {
+	cache.segments.Descend(convertKey(key), func(_ string, segment Segment) bool {
+		found = segment
+		return false
+	})
+	return found
+}
+
+// findLastSegment returns the highest segment that overlaps a non-empty span.
+func (cache *Cache) findLastSegment(span keyspan.Span) (found Segment) {
+	if span.IsUnbounded() {
+		_, found, _ = cache.segments.Max()
+		return found
+	}
+	cache.segments.Descend(convertKey(span.End), func(_ string, segment Segment) bool {
+		found = segment
+		return !span.EndsAfter(segment.Span.Start)
+	})
+	return found
+}
+
+// WidenSpan returns the union of the segments that overlap a non-empty span.
+func (cache *Cache) WidenSpan(span keyspan.Span) keyspan.Span {
+	return keyspan.Span{Start: cache.FindSegment(span.Start).Span.Start, End: cache.findLastSegment(span).Span.End}
+}
 
 // FindEdge returns the part of a non-empty span that a scan reads first: the part in its lowest
 // segment, or in its highest one if reverse is set.
 func (cache *Cache) FindEdge(span keyspan.Span, reverse bool) Segment {
 	var segment Segment
 	if reverse {
-		segment = cache.segments[cache.findEndIndex(span)-1]
+		segment = cache.findLastSegment(span)
 	} else {
 		segment = cache.FindSegment(span.Start)
 	}
@@ -67,16 +111,34 @@ func GetRemainingSpan(span, edge keyspan.Span, unread *pb.Span, reverse bool) *p
 	return pb.NewSpan(span)
 }
 
-// GetSegments returns the whole segments that overlap a non-empty span, in order. The slice is
-// valid until the next Update.
+// IterateSegments yields the whole segments that overlap a non-empty span, in order. The cache must not change meanwhile.
+func (cache *Cache) IterateSegments(span keyspan.Span) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		cache.segments.Ascend(convertKey(cache.FindSegment(span.Start).Span.Start), func(_ string, segment Segment) bool {
+			return span.EndsAfter(segment.Span.Start) && yield(segment)
+		})
+	}
+}
+
+// ContainsSegment reports whether predicate holds for a segment that overlaps a non-empty span.
+func (cache *Cache) ContainsSegment(span keyspan.Span, predicate func(Segment) bool) bool {
+	for segment := range cache.IterateSegments(span) {
+		if predicate(segment) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetSegments returns the result of IterateSegments in a new slice.
 func (cache *Cache) GetSegments(span keyspan.Span) []Segment {
-	return cache.segments[cache.findIndex(span.Start):cache.findEndIndex(span)]
+	return slices.Collect(cache.IterateSegments(span))
 }
 
 // List returns the known routes of a non-empty span, in key order.
 func (cache *Cache) List(span keyspan.Span) []*pb.Route {
 	var routes []*pb.Route
-	for _, segment := range cache.GetSegments(span) {
+	for segment := range cache.IterateSegments(span) {
 		if segment.Route != nil {
 			routes = append(routes, segment.Route)
 		}
@@ -101,12 +163,14 @@ func (cache *Cache) Update(route *pb.Route) bool {
 	if route.GetShard() == nil || span.IsEmpty() {
 		return false
 	}
-	first, end := cache.findIndex(span.Start), cache.findEndIndex(span)
-	overlapping := cache.segments[first:end]
+	overlapping := []Segment{cache.FindSegment(span.Start)}
+	if !overlapping[0].Span.ContainsSpan(span) {
+		overlapping = cache.GetSegments(span)
+	}
 	if !slices.ContainsFunc(overlapping, func(old Segment) bool { return cache.mergeRoutes(old.Route, route) != old.Route }) {
 		return false
 	}
-	var replacements []Segment
+	replacements := make([]Segment, 0, 3)
 	for _, old := range overlapping {
 		merged := cache.mergeRoutes(old.Route, route)
 		if merged.GetShard() == old.Route.GetShard() {
@@ -126,7 +190,12 @@ func (cache *Cache) Update(route *pb.Route) bool {
 			replacements = append(replacements, Segment{Span: keyspan.Span{Start: inside.End, End: old.Span.End}, Route: old.Route})
 		}
 	}
-	cache.segments = slices.Replace(cache.segments, first, end, replacements...)
+	for _, old := range overlapping[1:] { // The first replacement starts where the first one does.
+		cache.segments.Delete(convertKey(old.Span.Start))
+	}
+	for _, replacement := range replacements {
+		cache.putSegment(replacement)
+	}
 	return true
 }
 
@@ -149,16 +218,4 @@ func (cache *Cache) mergeRoutes(old, update *pb.Route) *pb.Route {
 	default:
 		return &pb.Route{Shard: old.Shard, LeaderNodeId: update.LeaderNodeId, Term: update.Term}
 	}
-}
-
-// findIndex returns the index of the segment that contains key.
-func (cache *Cache) findIndex(key []byte) int {
-	return sort.Search(len(cache.segments), func(index int) bool {
-		return bytes.Compare(cache.segments[index].Span.Start, key) > 0
-	}) - 1
-}
-
-// findEndIndex returns the index after the last segment that overlaps span.
-func (cache *Cache) findEndIndex(span keyspan.Span) int {
-	return sort.Search(len(cache.segments), func(index int) bool { return !span.EndsAfter(cache.segments[index].Span.Start) })
 }

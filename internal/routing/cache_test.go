@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -95,4 +96,29 @@ func TestNewerRouteJoinsTheSegmentsThatItCovers(t *testing.T) {
 	cache.UpdateAll([]*pb.Route{newRoute(2, 2, "", "m", 1, 9), newRoute(3, 2, "m", "t", 0, 0), newRoute(4, 2, "t", "", 0, 0), recovered})
 	require.Len(t, cache.GetSegments(keyspan.Span{}), 2)
 	require.True(t, cache.FindSegment([]byte("p")).Span.Equal(recovered.Shard.GetKeySpan()))
+}
+
+func TestCloneIsIndependentOfItsSource(t *testing.T) {
+	cache := NewCache()
+	cache.UpdateAll(makeShuffledRoutes(1000))
+	expected, clone := cache.List(keyspan.Span{}), cache.Clone()
+	require.True(t, cache.Update(newRoute(2, 2, "", "", 0, 0)))
+	require.Equal(t, 1, cache.CountSegments())
+	require.Equal(t, expected, clone.List(keyspan.Span{}))
+}
+
+// A clone shares all nodes of the tree, so the bytes that the next update allocates measure the part of it that the update writes.
+func TestCacheUpdateWritesLittleOfALargeCache(t *testing.T) {
+	measureUpdate := func(count int) uint64 {
+		cache, routes := NewCache(), makeShuffledRoutes(count)
+		cache.UpdateAll(routes[100:])
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for _, route := range routes[:100] {
+			require.True(t, cache.Clone().Update(route))
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	require.Less(t, measureUpdate(50_000), 2*measureUpdate(5000))
 }

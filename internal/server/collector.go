@@ -30,7 +30,7 @@ type nodeCollector struct {
 type nodeSample struct {
 	status                                                 *pb.NodeStatus
 	unverifiedCount, leaderlessCount, underReplicatedCount int
-	offlineShardCount                                      int
+	countOfflineShards                                     func() int
 	erasedThrough, now                                     hlc.Timestamp
 	liveness                                               liveness.Stats
 	corruptionCount                                        uint64
@@ -74,7 +74,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
 	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader, or lead a shard that is closed or lacks a quorum of working disks.", float64(sample.leaderlessCount))
-	emitGauge("offline_shards", "On the directory's leader: shards none of whose nodes reports.", float64(sample.offlineShardCount))
+	emitGauge("offline_shards", "On the directory's leader: shards none of whose nodes reports.", float64(sample.countOfflineShards()))
 	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live, verified voter with a working disk.", float64(sample.underReplicatedCount))
 	emitGauge("replication_lag_seconds", "The longest time that a replica takes to apply a committed entry, or 0 below one second.",
 		time.Duration(status.LagNanoseconds).Seconds())
@@ -140,7 +140,7 @@ func (server *Server) sampleNode() nodeSample {
 		now: server.Clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.backup = node.Backups.GetStatus()
 	sample.rateLimits, sample.retention = node.RateLimits.GetStats(), node.Purges.Enforcer.GetStats()
-	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
+	sample.countOfflineShards, sample.sealCount = node.Directory.PrepareOfflineShardCount(), node.Store.CountSeals()
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
 		if !replica.IsVerified {

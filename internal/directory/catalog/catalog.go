@@ -3,10 +3,11 @@
 package catalog
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -20,11 +21,13 @@ import (
 // Catalog is a set of immutable records. Only those of merged shards are removed.
 type Catalog struct {
 	records ChangeLog[Key, *directorypb.Record]
-	// nodeIDs and shardIDs are sorted.
-	nodeIDs  []identity.NodeID
-	shardIDs []identity.ShardID
-	// idsByStart has the shards in the order of compareStarts.
-	idsByStart []identity.ShardID
+	// nodeIDs is sorted.
+	nodeIDs       []identity.NodeID
+	shards        btree.Map[identity.ShardID, *pb.ShardDescriptor]
+	shardsByStart *btree.BTreeG[shardStart]
+	// ownShards has the descriptors that name ownNode.
+	ownNode   identity.NodeID
+	ownShards btree.Map[identity.ShardID, *pb.ShardDescriptor]
 	// replicaCounts has no zero values.
 	replicaCounts map[identity.NodeID]int
 	// shardCounts is indexed by the number of voters.
@@ -32,33 +35,30 @@ type Catalog struct {
 }
 
 // New returns an empty Catalog.
-func New() *Catalog {
-	return &Catalog{replicaCounts: map[identity.NodeID]int{}, shardCounts: map[int]int{}}
+func New() *Catalog { return NewForNode(0) }
+
+// NewForNode returns an empty Catalog that indexes the shards of node for ListOwnShards.
+func NewForNode(node identity.NodeID) *Catalog {
+	return &Catalog{
+		ownNode: node, replicaCounts: map[identity.NodeID]int{}, shardCounts: map[int]int{},
+		shardsByStart: btree.NewBTreeGOptions(shardStart.isBefore, btree.Options{NoLocks: true}),
+	}
 }
 
 // Put adds record, or replaces the one with its key. record.Sequence is at or above every earlier one.
 // It returns the shards that record has replaced, and so removed.
 func (catalog *Catalog) Put(record *directorypb.Record) (removedIDs []identity.ShardID) {
-	removedIDs = catalog.removeReplacedShards(record.Shard)
 	key := GetKey(record)
-	catalog.addReplicaCounts(catalog.Get(key).GetShard(), -1)
-	catalog.addReplicaCounts(record.Shard, 1)
-	if !catalog.records.Put(key, record.Sequence, record) {
-		return removedIDs
+	if record.Shard != nil {
+		removedIDs = catalog.removeReplacedShards(record.Shard)
+		catalog.unindexShard(catalog.Get(key).GetShard())
+		catalog.indexShard(record.Shard)
 	}
-	switch key.kind {
-	case kindNode:
-		catalog.nodeIDs = insertSorted(catalog.nodeIDs, identity.NodeID(key.id))
-	case kindShard:
-		catalog.shardIDs = insertSorted(catalog.shardIDs, identity.ShardID(key.id))
-		catalog.idsByStart = slices.Insert(catalog.idsByStart, catalog.searchStart(record.Shard), identity.ShardID(key.id))
+	if catalog.records.Put(key, record.Sequence, record) && key.kind == kindNode {
+		index, _ := slices.BinarySearch(catalog.nodeIDs, identity.NodeID(key.id))
+		catalog.nodeIDs = slices.Insert(catalog.nodeIDs, index, identity.NodeID(key.id))
 	}
 	return removedIDs
-}
-
-func insertSorted[T cmp.Ordered](values []T, value T) []T {
-	index, _ := slices.BinarySearch(values, value)
-	return slices.Insert(values, index, value)
 }
 
 // Get returns the record with key, or nil.
@@ -67,9 +67,9 @@ func (catalog *Catalog) Get(key Key) *directorypb.Record { return catalog.record
 // GetLastSequence returns the highest sequence of a record, or zero.
 func (catalog *Catalog) GetLastSequence() uint64 { return catalog.records.GetLastSequence() }
 
-// ListRecords returns all records in sequence order.
-func (catalog *Catalog) ListRecords() []*directorypb.Record {
-	return slices.Collect(catalog.records.ListFrom(0))
+// SnapshotRecords takes constant time. Its result yields all records in sequence order, on any goroutine.
+func (catalog *Catalog) SnapshotRecords() iter.Seq[*directorypb.Record] {
+	return catalog.records.TakeSnapshot().ListFrom(0)
 }
 
 // ListRecordsAfter yields the records with a sequence above sequence, in order.
@@ -80,12 +80,6 @@ func (catalog *Catalog) ListRecordsAfter(sequence uint64) iter.Seq[*directorypb.
 // GetNodeIDs returns the sorted IDs of all nodes. The result is read-only, and valid until the next Put.
 func (catalog *Catalog) GetNodeIDs() []identity.NodeID { return catalog.nodeIDs }
 
-// GetShardIDs returns the sorted IDs of all shards. The result is read-only, and valid until the next Put.
-func (catalog *Catalog) GetShardIDs() []identity.ShardID { return catalog.shardIDs }
-
-// GetShardIDsByStart is GetShardIDs in the order of the start keys, with the system shards first.
-func (catalog *Catalog) GetShardIDsByStart() []identity.ShardID { return catalog.idsByStart }
-
 // GetCluster returns the cluster record, or nil.
 func (catalog *Catalog) GetCluster() *directorypb.ClusterRecord {
 	return catalog.records.Get(Key{kind: kindCluster}).GetCluster()
@@ -94,11 +88,6 @@ func (catalog *Catalog) GetCluster() *directorypb.ClusterRecord {
 // GetNode returns the record of node, or nil.
 func (catalog *Catalog) GetNode(node identity.NodeID) *directorypb.NodeRecord {
 	return catalog.records.Get(GetNodeKey(node)).GetNode()
-}
-
-// GetShard returns the descriptor of a shard, or nil.
-func (catalog *Catalog) GetShard(shardID identity.ShardID) *pb.ShardDescriptor {
-	return catalog.records.Get(GetShardKey(shardID)).GetShard()
 }
 
 // NewMissingShardError describes a shard without a record. A split may be about to report it.
@@ -138,21 +127,6 @@ func (catalog *Catalog) GetMaxVoterCount() (maxCount int) {
 	return maxCount
 }
 
-// addReplicaCounts adds delta to the counts of descriptor, which may be nil, and of its nodes.
-func (catalog *Catalog) addReplicaCounts(descriptor *pb.ShardDescriptor, delta int) {
-	if descriptor == nil {
-		return
-	}
-	catalog.shardCounts[descriptor.CountVoters()] += delta
-	for _, replica := range descriptor.GetReplicas() {
-		node := replica.GetNode()
-		catalog.replicaCounts[node] += delta
-		if catalog.replicaCounts[node] == 0 {
-			delete(catalog.replicaCounts, node)
-		}
-	}
-}
-
 // IsRecoveryUnfinished reports whether the cluster record counts fewer finished recoveries than recoveries has.
 func (catalog *Catalog) IsRecoveryUnfinished(recoveries recovery.History) bool {
 	return int(catalog.GetCluster().GetFinishedRecoveryCount()) < len(recoveries)
@@ -175,7 +149,5 @@ func (catalog *Catalog) DescribeRecords(report *recovery.Report) {
 			report.Peers = append(report.Peers, &pb.NodeAddress{NodeId: node.Id, Address: node.Address})
 		}
 	}
-	for _, id := range catalog.shardIDs {
-		report.Routes = append(report.Routes, catalog.GetShard(id))
-	}
+	report.Routes = slices.AppendSeq(report.Routes, catalog.ListShards())
 }

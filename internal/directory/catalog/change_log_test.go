@@ -19,7 +19,7 @@ func TestChangeLogListsLatestValuesInOrder(t *testing.T) {
 			first := rapid.Uint64Range(1, sequence).Draw(check, "first")
 			expected := slices.DeleteFunc(slices.Sorted(slices.Values(latest)), func(value uint64) bool { return value < first })
 			require.Equal(check, expected, slices.Collect(log.ListFrom(first)))
-			require.LessOrEqual(check, len(log.changes), 2*len(latest))
+			require.LessOrEqual(check, log.changes.Len(), len(latest))
 		}
 	})
 }

@@ -80,9 +80,12 @@ func (service *Service) hasShardWithout(sortedNodeIDs []identity.NodeID) bool {
 		_, isFound := slices.BinarySearch(sortedNodeIDs, member.GetNode())
 		return isFound
 	}
-	return slices.ContainsFunc(service.catalog.GetShardIDs(), func(id identity.ShardID) bool {
-		return !id.IsSystem() && !slices.ContainsFunc(service.catalog.GetShard(id).GetReplicas(), isListed)
-	})
+	for descriptor := range service.catalog.ListShards() {
+		if !descriptor.GetShardID().IsSystem() && !slices.ContainsFunc(descriptor.Replicas, isListed) {
+			return true
+		}
+	}
+	return false
 }
 
 // collectAbsentWatermarks asks each of nodeIDs once. The result is zero unless a leader of each shard answers.

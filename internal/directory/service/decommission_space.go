@@ -25,8 +25,9 @@ func (service *Service) checkSpareNodes(transaction *transaction, id identity.No
 		}
 	}
 	receivers := slices.Sorted(maps.Keys(spareBytes))
-	for _, shardID := range service.catalog.GetShardIDs() {
-		voters, shardBytes := placement.GetVoters(service.catalog.GetShard(shardID)), service.usages[shardID].GetBytes()
+	for descriptor := range service.catalog.ListShards() {
+		shardID := descriptor.GetShardID()
+		voters, shardBytes := placement.GetVoters(descriptor), service.usages[shardID].GetBytes()
 		var candidates []identity.NodeID
 		for _, voter := range voters {
 			if voter != id && catalog.IsActive(transaction.getNode(voter)) {

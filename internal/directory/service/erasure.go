@@ -197,8 +197,7 @@ func (service *Service) advanceErasure() {
 // widenToShards prepares watermarks for storage. The bounds of a lagging table are keys of rows, which may be purged.
 func (service *Service) widenToShards(marks watermark.Map) watermark.Map {
 	return marks.Widen(func(span keyspan.Span) keyspan.Span {
-		segments := service.options.Routes.GetSegments(span)
-		return keyspan.Span{Start: segments[0].Span.Start, End: segments[len(segments)-1].Span.End}
+		return service.options.Routes.WidenSpan(span)
 	})
 }
 

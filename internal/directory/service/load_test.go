@@ -3,6 +3,7 @@ package service
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,10 +147,10 @@ func TestPassOverAllShardsYieldsToTheLoop(t *testing.T) {
 
 	loading := newService(planning.options, 1)
 	loading.initialize(makeFleetRecords())
-	require.Len(t, loading.catalog.ListRecords(), shardsPerStep)
+	require.Len(t, slices.Collect(loading.catalog.SnapshotRecords()), shardsPerStep)
 	loading.Stop()
 	world.RunFor(time.Second)
-	require.Len(t, loading.catalog.ListRecords(), shardsPerStep)
+	require.Len(t, slices.Collect(loading.catalog.SnapshotRecords()), shardsPerStep)
 }
 
 // countingExecutor keeps the planner, which does not run on the loop, out of a benchmark.

@@ -134,18 +134,14 @@ func (mover *mover) isTarget(node identity.NodeID) bool {
 func (mover *mover) startPlan(now time.Duration) {
 	mover.topology = mover.makeTopology()
 	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
-	shardIDs, sequence := slices.Clone(mover.catalog.GetShardIDs()), mover.catalog.GetLastSequence()
+	sequence := mover.catalog.GetLastSequence()
 	input := placement.Input{
-		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, 0, len(shardIDs)),
+		Topology: mover.topology, Layout: mover.layout, Shards: make([]placement.Shard, 0, mover.catalog.CountShards()),
 		CanBalance: !mover.options.DisableBalancing && now-mover.balancedTime >= balanceDelay,
 	}
 	mover.isPlanning = true
-	mover.runInSteps(len(shardIDs), func(index int) {
-		shardID := shardIDs[index]
-		descriptor := mover.catalog.GetShard(shardID)
-		if descriptor == nil { // It has merged since the first step.
-			return
-		}
+	mover.visitShardsInSteps(func(descriptor *pb.ShardDescriptor) {
+		shardID := descriptor.GetShardID()
 		usage := mover.usages[shardID]
 		_, isPinned := mover.pins[shardID]
 		input.Shards = append(input.Shards, placement.Shard{

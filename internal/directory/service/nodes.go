@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/catalog"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -133,10 +135,7 @@ func (service *Service) hasLearnedRemoval(node identity.NodeID) bool {
 // listDescriptors returns the recorded descriptors and that of the directory shard, which is known before the first report.
 func (service *Service) listDescriptors() []*pb.ShardDescriptor {
 	descriptors := []*pb.ShardDescriptor{service.options.Store.GetRoute(identity.DirectoryShardID).GetShard()}
-	for _, shardID := range service.catalog.GetShardIDs() {
-		descriptors = append(descriptors, service.catalog.GetShard(shardID))
-	}
-	return descriptors
+	return slices.AppendSeq(descriptors, service.catalog.ListShards())
 }
 
 // getReplicationFactor returns the highest number of voters of a shard. Shards differ only if their cluster was upgraded while it grew.

@@ -2,7 +2,6 @@ package service
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -167,28 +166,24 @@ func (service *Service) listSummaries() *directorypb.ServiceResponse {
 	return response
 }
 
-func (service *Service) listUsages() *directorypb.ServiceResponse {
+func (service *Service) listUsages(respond func(*directorypb.ServiceResponse)) {
 	response := &directorypb.ServiceResponse{}
-	for _, shardID := range service.catalog.GetShardIDs() {
-		if usage := service.usages[shardID]; usage != nil {
+	service.visitShardsInSteps(func(descriptor *pb.ShardDescriptor) {
+		if usage := service.usages[descriptor.GetShardID()]; usage != nil {
 			response.Usages = append(response.Usages, usage)
 		}
-	}
-	return response
+	}, func() { respond(response) })
 }
 
-// CountOfflineShards returns the number of shards in records none of whose nodes reports.
-func (service *Service) CountOfflineShards(records *catalog.Catalog) (count int) {
-	oldestReportTime := service.options.Loop.GetMonotonicTime() - service.getReportTimeout()
-	for _, shardID := range records.GetShardIDs() {
-		if !slices.ContainsFunc(records.GetShard(shardID).Replicas, func(replica *pb.ReplicaDescriptor) bool {
-			node := service.nodes[replica.GetNode()]
-			return node == nil || node.reportTime >= oldestReportTime
-		}) {
-			count++
+// FindSilentNodes returns the nodes whose report is overdue.
+func (service *Service) FindSilentNodes() map[identity.NodeID]bool {
+	isSilent, oldestReportTime := map[identity.NodeID]bool{}, service.options.Loop.GetMonotonicTime()-service.getReportTimeout()
+	for id, state := range service.nodes {
+		if state.reportTime < oldestReportTime {
+			isSilent[id] = true
 		}
 	}
-	return count
+	return isSilent
 }
 
 // GetReportedErasureRound returns the round in the last accepted report of node, which is registered.

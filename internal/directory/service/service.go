@@ -199,7 +199,7 @@ func (service *Service) makeFirstWrite(isAdopted bool, discardedKeys []catalog.K
 			service.id, service.erasureRound = service.clusterRowTimestamp, service.clusterRowTimestamp
 			service.startTime = service.options.Loop.GetMonotonicTime()
 			service.options.Logger.Info("serving the directory",
-				"node_count", len(service.catalog.GetNodeIDs()), "shard_count", len(service.catalog.GetShardIDs()))
+				"node_count", len(service.catalog.GetNodeIDs()), "shard_count", service.catalog.CountShards())
 			service.runTick()
 			service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
 		}
@@ -285,7 +285,7 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 	case request.GetErasureEvidence:
 		service.collectErasureEvidence(respond)
 	case request.ListUsages:
-		respond(service.listUsages())
+		service.listUsages(respond)
 	case request.ReadSequence, request.Change != nil:
 		submit(func(*transaction) *pb.Error { return nil })
 	default:

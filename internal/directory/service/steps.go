@@ -1,6 +1,10 @@
 package service
 
-import "time"
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
 
 // A pass over all shards takes shardsPerStep at a time. In one callback, 100,000 would stall the loop until the node's peers replace it.
 const shardsPerStep, stepInterval = 1024, time.Millisecond
@@ -23,4 +27,14 @@ func (service *Service) runInSteps(count int, visit func(index int), done func()
 		}
 	}
 	runStep()
+}
+
+// visitShardsInSteps is runInSteps for the present shards, in ID order. visit gets the latest descriptor of each that has not merged since.
+func (service *Service) visitShardsInSteps(visit func(*pb.ShardDescriptor), done func()) {
+	shards := service.catalog.SnapshotShards()
+	service.runInSteps(shards.CountShards(), func(index int) {
+		if descriptor := service.catalog.GetShard(shards.GetShardAt(index).GetShardID()); descriptor != nil {
+			visit(descriptor)
+		}
+	}, done)
 }

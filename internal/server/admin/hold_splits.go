@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/server/backend"
 	"github.com/wilvane/tidemark/internal/server/guard"
 )
@@ -25,20 +26,20 @@ func (service *purgeService) checkHoldSplits(ctx context.Context, request *pb.Cr
 	isOwned := func(route *pb.Route) bool {
 		return server.Authorizer.AuthorizeHold(caller, route.Shard.GetKeySpan()) == nil
 	}
-	routes, err := guard.CallOnLoop(ctx, server.Loop, func(done func([]*pb.Route, *pb.Error)) {
+	cache, err := guard.CallOnLoop(ctx, server.Loop, func(done func(*routing.Cache, *pb.Error)) {
 		isInsideShard := func(bound []byte) bool {
 			return len(bound) > 0 && !bytes.Equal(server.Node.Routes.Find(bound).GetShard().GetStart(), bound)
 		}
 		isRepeated := slices.ContainsFunc(server.Node.Purges.Holds.ListHolds(), func(hold *pb.Hold) bool {
 			return hold.Name == request.Name && hold.ExpirationTimestamp == 0 && hold.Span.GetKeySpan().Equal(request.Span.GetKeySpan())
 		})
-		var routes []*pb.Route
 		if !isRepeated && (isInsideShard(request.Span.Start) || isInsideShard(request.Span.End)) {
-			routes = server.Node.Routes.List(keyspan.Span{})
+			done(server.Node.Routes.Clone(), nil)
+		} else {
+			done(nil, nil)
 		}
-		done(routes, nil)
 	})
-	if routes = slices.DeleteFunc(routes, func(route *pb.Route) bool { return !isOwned(route) }); len(routes) < maxSmallShardCount {
+	if cache == nil || len(slices.DeleteFunc(cache.List(keyspan.Span{}), func(route *pb.Route) bool { return !isOwned(route) })) < maxSmallShardCount {
 		return nil, err
 	}
 	shards, err := backend.CallDirectory(ctx, server.Loop, func(done func([]*pb.ShardInfo, *pb.Error)) {

@@ -14,7 +14,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/guard"
@@ -52,7 +51,7 @@ func (backend *Backend) CreateGRPCServer() {
 	const workerCount = 256
 	backend.GRPCServer = guard.NewServer(guard.Options{
 		Budgets: backend.Budgets, Admit: backend.admitCall, Intercept: backend.interceptUnary, Loop: backend.Loop,
-		GetSegments: func(span keyspan.Span) []routing.Segment { return backend.Node.Routes.GetSegments(span) },
+		CloneRoutes: func() *routing.Cache { return backend.Node.Routes.Clone() },
 		IsNodeLive:  func(node identity.NodeID) bool { return backend.Node.Liveness.IsLive(node) },
 		RecordRefusal: func(request proto.Message, failure *pb.Error) {
 			backend.Metrics.RecordRequest(metrics.GetUnaryOperation(request), failure, 0)

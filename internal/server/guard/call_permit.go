@@ -3,12 +3,12 @@ package guard
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/limiter"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
@@ -49,17 +49,35 @@ func (server *Server) findPermitScope(ctx context.Context, guard Method, request
 	if hull.IsEmpty() {
 		return permitScope{}, nil
 	}
-	return CallOnLoop(ctx, server.options.Loop, func(done func(permitScope, *pb.Error)) {
-		segments := server.options.GetSegments(hull)
-		lacksQuorum := func(segment routing.Segment) bool {
-			isLive := func(id identity.ReplicaID) bool { return server.options.IsNodeLive(id.GetNode()) }
-			return len(segment.Route.GetShard().GetReplicas()) == 0 || !segment.Route.Shard.HasQuorum(isLive)
+	routes, err := CallOnLoop(ctx, server.options.Loop, func(done func(*routing.Cache, *pb.Error)) { done(server.options.CloneRoutes(), nil) })
+	if err != nil {
+		return permitScope{}, err
+	}
+	isAvailable, err := server.hasEveryQuorum(ctx, routes, hull)
+	return permitScope{
+		firstShardID: routes.FindEdge(hull, false).Route.GetShard().GetId(), lastShardID: routes.FindEdge(hull, true).Route.GetShard().GetId(),
+		needsDirectory: scope.NeedsDirectory, isAvailable: isAvailable,
+	}, err
+}
+
+// hasEveryQuorum reports whether each shard of span has a quorum of live nodes. The loop visits only the nodes.
+func (server *Server) hasEveryQuorum(ctx context.Context, routes *routing.Cache, span keyspan.Span) (bool, error) {
+	isLive := map[identity.NodeID]bool{}
+	for segment := range routes.IterateSegments(span) {
+		for _, replica := range segment.Route.GetShard().GetReplicas() {
+			isLive[replica.GetNode()] = false
 		}
-		done(permitScope{
-			firstShardID: segments[0].Route.GetShard().GetId(), lastShardID: segments[len(segments)-1].Route.GetShard().GetId(),
-			needsDirectory: scope.NeedsDirectory, isAvailable: !slices.ContainsFunc(segments, lacksQuorum),
-		}, nil)
+	}
+	_, err := CallOnLoop(ctx, server.options.Loop, func(done func(struct{}, *pb.Error)) {
+		for node := range isLive {
+			isLive[node] = server.options.IsNodeLive(node)
+		}
+		done(struct{}{}, nil)
 	})
+	return err == nil && !routes.ContainsSegment(span, func(segment routing.Segment) bool {
+		return segment.Route == nil || len(segment.Route.Shard.Replicas) == 0 ||
+			!segment.Route.Shard.HasQuorum(func(id identity.ReplicaID) bool { return isLive[id.GetNode()] })
+	}), err
 }
 
 type permitKey struct {

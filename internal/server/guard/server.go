@@ -20,7 +20,6 @@ import (
 	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
 )
@@ -31,9 +30,9 @@ type Options struct {
 	// Admit runs before a call's request is received, and Intercept around the handler of a unary call.
 	Admit     func(ctx context.Context, method string) *pb.Error
 	Intercept grpc.UnaryServerInterceptor
-	// GetSegments and IsNodeLive run on Loop. Only methods with a GetScope need them.
+	// CloneRoutes and IsNodeLive run on Loop. Only methods with a GetScope need them.
 	Loop        *osenv.Loop
-	GetSegments func(keyspan.Span) []routing.Segment
+	CloneRoutes func() *routing.Cache
 	IsNodeLive  func(identity.NodeID) bool
 	// RecordRefusal counts a data request that is refused before it is decoded. Only the type of request is valid.
 	RecordRefusal func(request proto.Message, failure *pb.Error)

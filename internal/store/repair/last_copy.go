@@ -145,7 +145,7 @@ func (manager *Manager) checkEveryReplica(predicate func(identity.ShardID) bool)
 	if routes := manager.SystemRoutes; routes != nil && slices.ContainsFunc(routes.List(keyspan.Span{}), isIncomplete) {
 		return false
 	}
-	return !slices.ContainsFunc(manager.Routes.GetSegments(keyspan.Span{}), func(segment routing.Segment) bool {
+	return !manager.Routes.ContainsSegment(keyspan.Span{}, func(segment routing.Segment) bool {
 		return segment.Route == nil || isIncomplete(segment.Route)
 	})
 }

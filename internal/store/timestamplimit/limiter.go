@@ -176,7 +176,7 @@ type pollReplies map[identity.NodeID]*storepb.HighestTimestamp
 // hasEveryQuorum reports whether the replies cover every timestamp that the shards in routes had
 // committed or returned before the poll. A stale route or node list can only make the result false.
 func (replies pollReplies) hasEveryQuorum(routes *routing.Cache) bool {
-	return !slices.ContainsFunc(routes.GetSegments(keyspan.Span{}), func(segment routing.Segment) bool {
+	return !routes.ContainsSegment(keyspan.Span{}, func(segment routing.Segment) bool {
 		descriptor := segment.Route.GetShard()
 		return !storepb.HasQuorum(descriptor, func(node identity.NodeID) *storepb.VoterReport {
 			reports := replies[node].GetReports()
