@@ -29,21 +29,26 @@ func (run *run) callCluster(ctx context.Context, result any, arguments ...string
 	return json.Unmarshal(output, result)
 }
 
-func (run *run) connectToCluster(ctx context.Context) error {
+func (run *run) connectToCluster(ctx context.Context) (err error) {
 	run.connectionFlags, run.certificateDirectory = []string{"--endpoints=" + run.endpoints}, os.Getenv("TIDEMARK_CERTS_DIR")
-	if run.generatorIndex > 0 {
-		return nil // Only the first command samples the nodes.
+	// Only the first command samples the nodes.
+	if run.generatorIndex == 0 {
+		run.nodes, err = run.listNodes(ctx)
 	}
+	return err
+}
+
+func (run *run) listNodes(ctx context.Context) (nodes []node, err error) {
 	var list struct {
 		Nodes []struct {
 			Address string `json:"address"`
 		} `json:"nodes"`
 	}
-	err := run.callCluster(ctx, &list, "node", "list")
+	err = run.callCluster(ctx, &list, "node", "list")
 	for _, member := range list.Nodes {
-		run.nodes = append(run.nodes, node{Address: member.Address})
+		nodes = append(nodes, node{Address: member.Address})
 	}
-	return err
+	return nodes, err
 }
 
 // transferLeaderships makes node 1 the leader of every shard. It must have a voter of each.

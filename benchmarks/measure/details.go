@@ -45,12 +45,16 @@ func (histogram histogram) getMeanMs() float64 {
 	return 1000 * histogram.totalSeconds / histogram.count
 }
 
-// getBoundMs returns the upper bound of the bucket that holds the quantile.
-func (histogram histogram) getBoundMs(quantile float64) float64 {
+// estimateMs interpolates a quantile geometrically within its bucket, whose bounds differ by a factor of two.
+// A quantile in the first bucket is thus overestimated, and one in the last is +Inf.
+func (histogram histogram) estimateMs(quantile float64) float64 {
+	rank, lowerCount := quantile*histogram.count, 0.0
 	for _, bound := range slices.Sorted(maps.Keys(histogram.cumulativeCounts)) {
-		if histogram.cumulativeCounts[bound] >= quantile*histogram.count {
-			return 1000 * bound
+		count := histogram.cumulativeCounts[bound]
+		if count >= rank {
+			return 1000 * bound / 2 * math.Exp2((rank-lowerCount)/(count-lowerCount))
 		}
+		lowerCount = count
 	}
 	return math.Inf(1)
 }
@@ -77,10 +81,10 @@ const cpuMetric, loopMetric = "process_cpu_seconds_total", "loop_busy_time_secon
 func formatDetails(intervals []nodeInterval, rowsPerSecond float64) string {
 	total := sumIntervals(intervals)
 	var output strings.Builder
-	output.WriteString("  mean ms (bound of p99):")
+	output.WriteString("  mean ms (p99):")
 	for stage := range stagetrace.StageCount {
 		if histogram := total.getStage(stage); histogram.count > 0 {
-			fmt.Fprintf(&output, " %s %.2f (%.3g)", stage, histogram.getMeanMs(), histogram.getBoundMs(0.99))
+			fmt.Fprintf(&output, " %s %.2f (%.3g)", stage, histogram.getMeanMs(), histogram.estimateMs(0.99))
 		}
 	}
 	printRatios := func(title string, divisor float64, counters [][2]string) {

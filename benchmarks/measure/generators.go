@@ -15,15 +15,39 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/wilvane/tidemark/benchmarks/probe"
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
-// loadResult is what one command observed of one load.
-type loadResult struct {
-	// Reports has one element for each generator.
+// generatorMachine is what the generators of one command observed.
+type generatorMachine struct {
+	Index   int                `json:"index"`
 	Reports []*workload.Report `json:"reports"`
+	Probes  probe.Samples      `json:"probes"`
+}
+
+// loadResult describes one load.
+type loadResult struct {
+	Machines []generatorMachine `json:"machines"`
 	// Intervals has one element for each node that answered at both ends of the measured time.
 	Intervals []nodeInterval `json:"intervals"`
+}
+
+func (load *loadResult) listReports() (reports []*workload.Report) {
+	for _, machine := range load.Machines {
+		reports = append(reports, machine.Reports...)
+	}
+	return reports
+}
+
+func (load *loadResult) hasFailure() bool {
+	return slices.ContainsFunc(load.listReports(), func(report *workload.Report) bool {
+		return report.ErrorCount+int64(len(report.FailedCalls)+report.ViolationCount) > 0
+	})
+}
+
+func (run *run) getTimeFlags() []string {
+	return []string{"--warm-up=" + run.warmUp.String(), "--duration=" + run.duration.String()}
 }
 
 // getTrafficFlags returns the flags that all servers accept, for one of this command's processCount generators.
@@ -42,11 +66,15 @@ func (run *run) listGeneratorCommands(processCount int, flags []string) (command
 	if generator == ownGenerator {
 		generator = run.executable
 	}
+	shardCount := run.shardsPerNode * run.nodeCount
+	if run.isSplit {
+		shardCount = 1
+	}
 	for offset := range processCount {
 		index := run.generatorIndex*processCount + offset
 		commands = append(commands, slices.Concat([]string{
 			generator, "workload", "run", "--output=json", fmt.Sprint("--skip-cpu=", index > 0),
-			fmt.Sprint("--shards=", run.shardsPerNode*run.nodeCount), fmt.Sprint("--clients=", max(1, run.clientCount/totalCount)),
+			fmt.Sprint("--shards=", shardCount), fmt.Sprint("--clients=", max(1, run.clientCount/totalCount)),
 			fmt.Sprint("--generator-count=", totalCount), fmt.Sprint("--generator-index=", index),
 		}, run.connectionFlags, run.getTrafficFlags(processCount), flags))
 	}
@@ -60,43 +88,49 @@ func (run *run) writeRows(ctx context.Context, flags ...string) (*workload.Repor
 	if load == nil {
 		return nil, err
 	}
-	return load.Reports[0], err
+	return load.listReports()[0], err
 }
 
-func (run *run) measureLoad(ctx context.Context, timeFlags []string) (*loadResult, error) {
+func (run *run) measureLoad(ctx context.Context) (*loadResult, error) {
 	sampler, err := newNodeSampler(run.nodes, run.certificateDirectory)
 	if err != nil {
 		return nil, err
 	}
 	sampleNodes := func() { sampler.sampleNodes(ctx) }
-	load, err := run.runGenerators(ctx, &progressWatcher{onStart: sampleNodes, onEnd: sampleNodes}, run.listGeneratorCommands(run.processCount, timeFlags)...)
-	if load != nil {
-		load.Intervals = sampler.listIntervals()
+	watcher := &progressWatcher{onStart: []func(){sampleNodes}, onEnd: []func(){sampleNodes}}
+	stopProbes := func() (samples probe.Samples) { return samples }
+	if run.printsTimeTable {
+		if stopProbes, err = run.watchWithProbes(ctx, watcher); err != nil {
+			return nil, err
+		}
+	}
+	load, err := run.runGenerators(ctx, watcher, run.listGeneratorCommands(run.processCount, run.getTimeFlags())...)
+	if samples := stopProbes(); load != nil {
+		load.Intervals, load.Machines[0].Probes = sampler.listIntervals(), samples
 	}
 	return load, err
 }
 
 // progressWatcher receives a generator's progress. It calls onStart after the first measured second, and onEnd after the last.
 type progressWatcher struct {
-	onStart, onEnd func()
-	hasStarted     bool
+	onStart, onEnd []func()
 }
 
 func (watcher *progressWatcher) Write(progress []byte) (int, error) {
-	if !watcher.hasStarted && bytes.Contains(progress, []byte("Z run ")) {
-		watcher.hasStarted = true
-		watcher.onStart()
+	callOnce := func(marker string, callbacks *[]func()) {
+		for ; len(*callbacks) > 0 && bytes.Contains(progress, []byte(marker)); *callbacks = (*callbacks)[1:] {
+			(*callbacks)[0]()
+		}
 	}
-	if watcher.hasStarted && bytes.Contains(progress, []byte("reading the checked tenants")) {
-		watcher.onEnd()
-	}
+	callOnce("Z run ", &watcher.onStart)
+	callOnce("reading the checked tenants", &watcher.onEnd)
 	return len(progress), nil
 }
 
 // runGenerators runs the commands concurrently. The first one's progress goes to the standard error, and to watcher unless that is nil.
 // It returns no result unless each has printed a report.
 func (run *run) runGenerators(ctx context.Context, watcher *progressWatcher, commands ...[]string) (*loadResult, error) {
-	load := &loadResult{Reports: make([]*workload.Report, len(commands))}
+	reports := make([]*workload.Report, len(commands))
 	outputs, progress, errs := make([][]byte, len(commands)), make([]bytes.Buffer, len(commands)), make([]error, len(commands))
 	var group sync.WaitGroup
 	for index, command := range commands {
@@ -107,15 +141,15 @@ func (run *run) runGenerators(ctx context.Context, watcher *progressWatcher, com
 			}
 		}
 		group.Go(func() {
-			outputs[index], errs[index] = runCommandWithProgress(ctx, run.generatorCores, io.MultiWriter(writers...), command)
-			if err := json.Unmarshal(outputs[index], &load.Reports[index]); err != nil {
-				load.Reports[index], errs[index] = nil, cmp.Or(errs[index], err)
+			outputs[index], errs[index] = readOutput(newCommand(ctx, run.generatorCores, command...), io.MultiWriter(writers...))
+			if err := json.Unmarshal(outputs[index], &reports[index]); err != nil {
+				reports[index], errs[index] = nil, cmp.Or(errs[index], err)
 			}
 		})
 	}
 	group.Wait()
-	err := errors.Join(errs...)
-	if ctx.Err() == nil && (err != nil || slices.ContainsFunc(load.Reports, hasFailedCall)) {
+	load, err := &loadResult{Machines: []generatorMachine{{Index: run.generatorIndex, Reports: reports}}}, errors.Join(errs...)
+	if ctx.Err() == nil && (err != nil || load.hasFailure()) {
 		files := map[string][]byte{}
 		for index, command := range commands {
 			name := fmt.Sprint("generator-", index)
@@ -123,14 +157,10 @@ func (run *run) runGenerators(ctx context.Context, watcher *progressWatcher, com
 		}
 		err = errors.Join(err, run.keepFailureReport(files))
 	}
-	if slices.Contains(load.Reports, nil) {
+	if slices.Contains(reports, nil) {
 		return nil, err
 	}
 	return load, err
-}
-
-func hasFailedCall(report *workload.Report) bool {
-	return report.ErrorCount > 0 || len(report.FailedCalls) > 0
 }
 
 // keepFailureReport writes files, by name, and the logs of the local nodes to a new directory under --report-dir.
@@ -157,11 +187,12 @@ func (run *run) keepFailureReport(files map[string][]byte) error {
 
 // mergeReports sums the generators' rates and counts. Each latency is the slowest generator's, which bounds that of all calls.
 func (load *loadResult) mergeReports() *workload.Report {
-	merged := &workload.Report{Feed: load.Reports[0].Feed}
-	for _, report := range load.Reports {
+	reports := load.listReports()
+	merged := &workload.Report{Feed: reports[0].Feed}
+	for _, report := range reports {
 		merged.RowsPerSecond += report.RowsPerSecond
 		merged.CallsPerSecond += report.CallsPerSecond
-		merged.RowsPerRead += report.RowsPerRead / float64(len(load.Reports))
+		merged.RowsPerRead += report.RowsPerRead / float64(len(reports))
 		merged.ErrorCount += report.ErrorCount
 		merged.ViolationCount += report.ViolationCount
 		merged.Check.ReadCount += report.Check.ReadCount

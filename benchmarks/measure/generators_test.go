@@ -23,10 +23,10 @@ func TestGeneratorsDivideTheLoad(t *testing.T) {
 }
 
 func TestMergedReportHasAllRowsAndTheWorstLatency(t *testing.T) {
-	merged := (&loadResult{Reports: []*workload.Report{
+	merged := (&loadResult{Machines: []generatorMachine{{Reports: []*workload.Report{
 		{Measurement: workload.Measurement{RowsPerSecond: 100, CallsPerSecond: 100, ServerCores: 2, WriteP99Ms: 5, ReadP99Ms: 4}},
 		{Measurement: workload.Measurement{RowsPerSecond: 300, CallsPerSecond: 100, WriteP99Ms: 9, ReadP99Ms: 3, ErrorCount: 1}, ViolationCount: 2},
-	}}).mergeReports()
+	}}}}).mergeReports()
 	require.Equal(t, &workload.Report{ViolationCount: 2, Measurement: workload.Measurement{
 		RowsPerSecond: 400, CallsPerSecond: 200, ServerCores: 2, RowsPerCoreSecond: 200, CPUMicrosecondsPerCall: 10_000,
 		WriteP99Ms: 9, ReadP99Ms: 4, ErrorCount: 1,

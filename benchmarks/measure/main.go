@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -34,6 +35,7 @@ type options struct {
 	seed                              uint64
 	serverCores, generatorCores       string
 	usesTLS, printsDetails, hasBackup bool
+	printsTimeTable                   bool
 	generator, reportDirectory        string
 	postgresWorkerCount               uint8
 	clusterDirectory                  string
@@ -44,19 +46,29 @@ type options struct {
 
 	endpoints                      string
 	generatorCount, generatorIndex int
+	machines                       []string
+	machineIndex                   int
 }
 
 func main() {
 	log.SetFlags(0)
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
-	options, err := parseOptions(os.Args[1:])
-	if err == nil {
-		err = runRounds(ctx, options)
-	}
+	err := runArguments(ctx, os.Args[1:])
 	cancel()
 	if err != nil && !errors.Is(err, pflag.ErrHelp) {
 		log.Fatal("measure: ", err)
 	}
+}
+
+func runArguments(ctx context.Context, arguments []string) error {
+	if len(arguments) > 0 && arguments[0] == probeServerCommand {
+		return serveProbes(ctx, arguments[1:])
+	}
+	options, err := parseOptions(arguments)
+	if err != nil {
+		return err
+	}
+	return runRounds(ctx, options)
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -71,6 +83,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringVar(&parsed.reportDirectory, "report-dir", filepath.Join(os.TempDir(), "tidemark-measure-reports"),
 		"keep the reports and logs of each run with a failed call or a violation under this directory")
 	flags.BoolVar(&parsed.printsDetails, "details", false, "also print the stages of requests, and the work per second and per row")
+	flags.BoolVar(&parsed.printsTimeTable, "time-table", false, "also send bare probes, and print where the time goes")
 	flags.StringSliceVar(&parsed.shapeNames, "shapes", []string{"messaging"}, fmt.Sprint("'all', or some of ", listNames(shapes)))
 	flags.IntVar(&parsed.roundCount, "rounds", 1, "the runs of each server on each shape")
 	flags.Uint64Var(&parsed.seed, "seed", 1, "the seed of the first round")
@@ -95,13 +108,37 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringVar(&parsed.endpoints, "endpoints", "", "use this running cluster instead of starting one")
 	flags.IntVar(&parsed.generatorCount, "generator-count", 1, "with --endpoints: the number of concurrent commands that divide the load")
 	flags.IntVar(&parsed.generatorIndex, "generator-index", 0, "this command's index among them, from 0")
+	flags.StringSliceVar(&parsed.machines, "machines", nil, "the host:port of each machine that runs this command: first --nodes servers, then the generators")
+	flags.IntVar(&parsed.machineIndex, "machine-index", 0, "this machine's index among them, from 0")
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return nil, err
 	}
 	if parsed.extraWorkloadFlags = flags.Args(); slices.Equal(parsed.shapeNames, []string{"all"}) {
 		parsed.shapeNames = listNames(shapes)
 	}
-	return parsed, parsed.validateOptions()
+	if err := parsed.validateOptions(); err != nil || len(parsed.machines) == 0 {
+		return parsed, err
+	}
+	parsed.generatorCount, parsed.generatorIndex = len(parsed.machines)-parsed.nodeCount, parsed.machineIndex-parsed.nodeCount
+	return parsed, parsed.validateMachines()
+}
+
+func (options *options) validateMachines() error {
+	const minDuration = 3 * time.Second
+	switch index := slices.IndexFunc(options.machines, func(address string) bool { return addToPort(address, 0) == "" }); {
+	case index >= 0:
+		return fmt.Errorf("--machines has %q, expected host:port", options.machines[index])
+	case options.nodeCount < 5 || options.generatorCount < 1:
+		return fmt.Errorf("--nodes is %d, expected at least 5, and fewer than the %d --machines", options.nodeCount, len(options.machines))
+	case options.machineIndex < 0 || options.machineIndex >= len(options.machines):
+		return fmt.Errorf("--machine-index is %d, expected 0 to %d", options.machineIndex, len(options.machines)-1)
+	case options.duration < minDuration:
+		return fmt.Errorf("--duration is %v, expected at least %v with --machines", options.duration, minDuration)
+	case options.isAged || options.usesTLS || options.hasBackup || options.endpoints+options.clusterDirectory != "" ||
+		slices.Contains(options.servers, postgresServer):
+		return errors.New("--machines supports neither aged and postgres nor --tls, --backup, --dir or --endpoints")
+	}
+	return nil
 }
 
 func (options *options) validateOptions() error {
@@ -123,6 +160,8 @@ func (options *options) validateOptions() error {
 	switch {
 	case needsTidemark && slices.Contains(options.servers, postgresServer):
 		return errors.New("--servers has postgres, which supports neither aged and one-leader nor --tls, --nodes, --dir or --endpoints")
+	case options.printsTimeTable && (options.endpoints != "" || slices.Contains(options.servers, postgresServer)):
+		return errors.New("--time-table supports neither postgres nor --endpoints")
 	case options.hasOneLeader && options.nodeCount > 5:
 		return fmt.Errorf("--nodes is %d, expected at most 5 for the point one-leader", options.nodeCount)
 	case options.hasBackup && (options.endpoints+options.clusterDirectory != "" || slices.Contains(options.servers, postgresServer)):
@@ -156,12 +195,20 @@ func runRounds(ctx context.Context, options *options) error {
 	if index := slices.IndexFunc(options.servers, func(server string) bool { return server != postgresServer }); index >= 0 {
 		options.generator = cmp.Or(options.generator, executables[index])
 	}
+	measureRun := func(run *run) (*loadResult, error) { return run.measureServer(ctx, directory) }
+	if len(options.machines) > 0 {
+		barrier, err := joinBarrier(ctx, addToPort(options.machines[0], barrierPortOffset), options.machineIndex, len(options.machines))
+		if err != nil {
+			return err
+		}
+		measureRun = func(run *run) (*loadResult, error) { return run.measureOnMachines(ctx, barrier, directory) }
+	}
 	var results []result
 	for round := range options.roundCount {
 		for _, shapeName := range options.shapeNames {
 			for index, executable := range executables {
 				run := &run{options: options, serverIndex: index, executable: executable, shapeName: shapeName, round: round}
-				load, err := run.measureServer(ctx, directory)
+				load, err := measureRun(run)
 				if load != nil {
 					results = append(results, result{shapeName, index, load.mergeReports()})
 					run.printResult(results[len(results)-1], load)

@@ -28,13 +28,16 @@ func TestEveryPointAndShapeIsValidTraffic(t *testing.T) {
 
 func TestBadOptionsAreRefused(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"":                               "usage",
-		"fast":                           "usage",
-		"peak --shapes=round":            `--shapes has "round"`,
-		"peak --rounds=0":                "--rounds has a count of 0",
-		"peak --generator-count=2":       "--generator-count is 2",
-		"light --tls --servers=postgres": "--servers has postgres",
-		"aged --node-memory-mib=0":       "--node-memory-mib is 0",
+		"":                                   "usage",
+		"fast":                               "usage",
+		"peak --shapes=round":                `--shapes has "round"`,
+		"peak --rounds=0":                    "--rounds has a count of 0",
+		"peak --generator-count=2":           "--generator-count is 2",
+		"light --tls --servers=postgres":     "--servers has postgres",
+		"light --machines=a":                 `--machines has "a"`,
+		"light --machines=a:1":               "--nodes is 5",
+		"light --time-table --endpoints=a:1": "--time-table supports",
+		"aged --node-memory-mib=0":           "--node-memory-mib is 0",
 	} {
 		_, err := parseOptions(strings.Fields(arguments))
 		require.ErrorContains(t, err, expected)

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,6 +102,9 @@ func (sampler *nodeSampler) sampleNodes(ctx context.Context) {
 	for index, node := range sampler.nodes {
 		group.Go(func() {
 			values, err := sampler.fetchMetrics(ctx, node.Address)
+			if err == nil && node.ProcessID != 0 && runtime.GOOS == "linux" {
+				err = addProcessCounters(values, node.ProcessID)
+			}
 			if err != nil {
 				log.Printf("the figures of the nodes leave out %s: %v", node.Address, err)
 				return

@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilvane/tidemark/benchmarks/probe"
+	"github.com/wilvane/tidemark/internal/workload"
+)
+
+// A machine's node listens on the port in --machines. Its probe server and the barrier use the next two.
+const probePortOffset, barrierPortOffset = 1, 2
+
+// addToPort returns an empty string unless address is a host and a port.
+func addToPort(address string, offset uint64) string {
+	host, text, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return ""
+	}
+	return net.JoinHostPort(host, fmt.Sprint(port+offset))
+}
+
+// getListenAddress selects all interfaces unless address has a loopback IP address.
+func getListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// measureOnMachines runs this machine's part of a measurement. Only the first machine returns a result.
+func (run *run) measureOnMachines(ctx context.Context, barrier *barrier, temporaryDirectory string) (*loadResult, error) {
+	run.endpoints = strings.Join(run.machines[:min(5, run.nodeCount)], ",")
+	run.connectionFlags = []string{"--endpoints=" + run.endpoints}
+	for _, address := range run.machines[:run.nodeCount] {
+		run.probeAddresses = append(run.probeAddresses, addToPort(address, probePortOffset))
+	}
+	runPart := run.generateOnMachine
+	if run.machineIndex < run.nodeCount {
+		runPart = run.serveOnMachine
+	}
+	load, err := runPart(ctx, barrier, temporaryDirectory)
+	if load == nil {
+		return nil, err
+	}
+	// No node of the next run may meet one of this run.
+	if err = errors.Join(err, barrier.waitForMachines()); !barrier.isFirst {
+		return nil, err
+	}
+	if violationCount := load.mergeReports().ViolationCount; violationCount > 0 {
+		err = errors.Join(err, fmt.Errorf("the checkers found %d violations", violationCount))
+	}
+	return load, err
+}
+
+// The machines wait for each other after the nodes have started, after the cluster's creation and after the preload.
+const preparationStepCount = 3
+
+func (run *run) generateOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (*loadResult, error) {
+	for _, runStep := range [preparationStepCount]func() error{
+		func() error { return nil },
+		func() error { return run.createCluster(ctx) },
+		func() error { return run.prepareCluster(ctx, temporaryDirectory) },
+	} {
+		if err := runStep(); err != nil {
+			return nil, err
+		}
+		if err := barrier.waitForMachines(); err != nil {
+			return nil, err
+		}
+	}
+	load, err := run.measureLoad(ctx)
+	if load == nil {
+		return nil, err
+	}
+	_, gatherError := barrier.gatherResults(load)
+	return load, errors.Join(err, gatherError)
+}
+
+// createCluster acts on the first generator. It splits the shards only once all nodes have joined.
+func (run *run) createCluster(ctx context.Context) error {
+	defer func() { run.isSplit = true }()
+	if run.generatorIndex > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	if err := run.callCluster(ctx, nil, "init"); err != nil {
+		return err
+	}
+	for {
+		nodes, err := run.listNodes(ctx)
+		if len(nodes) == run.nodeCount {
+			_, err = run.writeRows(ctx, "--rate=1", "--duration=1s")
+			return err
+		}
+		if workload.SleepFor(ctx, time.Second) != nil {
+			return errors.Join(fmt.Errorf("%d of %d nodes have joined", len(nodes), run.nodeCount), err)
+		}
+	}
+}
+
+func (run *run) serveOnMachine(ctx context.Context, barrier *barrier, temporaryDirectory string) (_ *loadResult, err error) {
+	stop, err := run.startMachineNode(ctx, filepath.Join(temporaryDirectory, "node"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, stop()) }()
+	for range preparationStepCount {
+		if err := barrier.waitForMachines(); err != nil {
+			return nil, err
+		}
+	}
+	sampler, err := newNodeSampler(run.nodes, "")
+	if err != nil {
+		return nil, err
+	}
+	// The generators need a moment to connect, so their measured time begins later and ends later.
+	const margin = 2 * time.Second
+	for _, delay := range []time.Duration{run.warmUp + margin, run.duration - margin} {
+		if err := workload.SleepFor(ctx, delay); err != nil {
+			return nil, err
+		}
+		sampler.sampleNodes(ctx)
+	}
+	load := &loadResult{Intervals: sampler.listIntervals()}
+	hasFailure, err := barrier.gatherResults(load)
+	if hasFailure || err != nil {
+		err = errors.Join(err, run.keepFailureReport(map[string][]byte{}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return load, nil
+}
+
+// startMachineNode starts this machine's node and probe server. stop ends both, and removes dataDirectory.
+func (run *run) startMachineNode(ctx context.Context, dataDirectory string) (stop func() error, err error) {
+	address := run.machines[run.machineIndex]
+	arguments := []string{
+		run.executable, "start", "--insecure", "--data-dir=" + dataDirectory, "--listen=" + getListenAddress(address), "--advertise=" + address,
+		"--join=" + run.endpoints, fmt.Sprint("--zone=zone-", run.machineIndex%3),
+	}
+	if run.nodeMemoryMiB != 0 {
+		arguments = append(arguments, fmt.Sprintf("--memory=%dMiB", run.nodeMemoryMiB))
+	}
+	logFile, err := os.Create(dataDirectory + ".log")
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	listener, err := net.Listen("tcp", getListenAddress(run.probeAddresses[run.machineIndex]))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	command := newCommand(ctx, run.serverCores, slices.Concat(arguments, strings.Fields(run.serverFlags), run.extraServerFlags)...)
+	command.Stderr, command.Cancel = logFile, func() error { return command.Process.Kill() }
+	if err := command.Start(); err != nil {
+		cancel()
+		return nil, errors.Join(err, listener.Close())
+	}
+	run.nodes = []node{{Address: address, ProcessID: command.Process.Pid, DataDirectory: dataDirectory}}
+	var group errgroup.Group
+	group.Go(func() error {
+		return probe.Serve(ctx, listener, run.probeAddresses, run.machineIndex, dataDirectory+".probe")
+	})
+	group.Go(func() error {
+		if err := command.Wait(); ctx.Err() == nil {
+			return errors.Join(errors.New("the node ended early"), err, run.keepFailureReport(map[string][]byte{}))
+		}
+		return nil
+	})
+	return func() error {
+		cancel()
+		return errors.Join(group.Wait(), os.RemoveAll(dataDirectory))
+	}, nil
+}

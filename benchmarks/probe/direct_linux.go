@@ -1,0 +1,5 @@
+package probe
+
+import "syscall"
+
+const directFlag = syscall.O_DIRECT
