@@ -18,12 +18,3 @@ func TestSeedWithAnAbandonedMergeErasesItsPurgeInTime(t *testing.T) {
 	}
 	assert.NoError(knownbug.ExpectFailure(t, "abandoned-merge-delays-erasure"), err)
 }
-
-func TestSeedWithDiscardedTablesKeepsItsVote(t *testing.T) {
-	t.Parallel()
-	err := Run(Options{Seed: 81191907}).Err
-	if err != nil {
-		require.ErrorContains(t, err, "lost vote")
-	}
-	assert.NoError(knownbug.ExpectFailure(t, "discarded-tables-lose-vote"), err)
-}

@@ -173,7 +173,7 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	descriptor := failed.GetState().Descriptor
 	local.corruption = corruptionState{
 		cause: cause, descriptor: descriptor, peers: descriptor.Replicas,
-		keptLog: &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState()},
+		keptLog: &repair.KeptLog{Group: failed.GetLogGroup(), Checkpoint: failed.GetCheckpointState(), IsOutdated: errors.Is(cause, errOutdatedTables)},
 	}
 	store.stopReplica(local, func() {
 		store.Repair.RecordShardLoss(local.id, func() {

@@ -122,7 +122,7 @@ func (store snapshotInstaller) InstallSnapshot(incoming *snapshot.Incoming, resp
 		return
 	}
 	if kept := store.findKeptLog(incoming); kept.IsReplacedBy(incoming) {
-		store.removeKeptLog(kept, func() { store.InstallSnapshot(incoming, respond) })
+		store.discardKeptLog(kept, func() { store.InstallSnapshot(incoming, respond) })
 		return
 	}
 	local := store.shardsByID[incoming.Spec.ShardID]
@@ -238,15 +238,17 @@ func (store snapshotInstaller) findKeptLog(incoming *snapshot.Incoming) *repair.
 	return nil
 }
 
-// removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that it replaces.
-func (store snapshotInstaller) removeKeptLog(kept *repair.KeptLog, done func()) {
-	kept.Remove()
+// discardKeptLog calls done once the entries are durably gone. A crash must not join a snapshot with a log that it replaces.
+// The term and vote stay, except those of an orphan, whose disk has gone back in time.
+func (store snapshotInstaller) discardKeptLog(kept *repair.KeptLog, done func()) {
 	local := store.shardsByID[kept.GetKey().ShardID]
 	if local == nil {
+		kept.Remove()
 		store.log.Sync(done)
 		return
 	}
-	local.state, local.corruption.keptLog = shardBusy, nil
+	kept.DiscardAll()
+	local.state = shardBusy
 	store.log.Sync(func() {
 		local.finishBusyState()
 		done()

@@ -1,21 +1,20 @@
-# A replica whose tables were discarded for a snapshot reopens without its last vote
+# A replica whose tables were discarded for a snapshot reopened without its last vote
 
-State: open
-
-- Group: Lost data and wrong answers
-- Trigger: A node with a full disk discards an outdated replica's tables to make room for a snapshot
-- Effect: The replica can reopen without its last vote. Whether it can then vote twice is not known; one simulated run showed this, without a lost write.
-- Workaround: Keep disks above their reserve
+State: fixed
 
 **Found by:** a long run of the simulation, in seed 81191907 of `TestSeeds`. Release 0.12.0 fails it too. It was not run on real processes.
 
 **How it showed:** On a full disk, a node discarded the tables of an outdated replica to make room for a snapshot. The replica later reopened at term 6 without a vote, although it had sent a vote in term 11.
-The run stops at that invariant, and had shown no second vote and no lost write.
+By reading, it could not vote twice or lose a write, because it must rejoin first. But a sound disk lost durable state.
 
-**Cause:** Not traced. By the comment of `discardOutdatedTables`, such a replica must rejoin before it votes. If that holds here, the invariant is too strict for it. If not, it can vote twice in a term, which can lose acknowledged writes.
+**Cause:** The replica kept the log (40, 51]. A new leader sent its checkpoint at index 29. Any leader's snapshot replaced a kept log, as if it had every committed entry, which only the leader's log has.
+The whole group was removed, with its term and vote. A replica with corrupt tables lost its vote in the same way.
 
-**Fix:** None was tried.
+**Fix:** `Group.DiscardAll` keeps the term and vote of every kept log that has a checkpoint. A replica that has discarded outdated tables also refuses a leader's snapshot that does not pass its log, and asks for a later checkpoint.
 
-**Test:** The expected failure `TestSeedWithDiscardedTablesKeepsItsVote` in `internal/simulation`, which runs that seed.
+Rejected by reading: that refusal for every kept log. A leader's checkpoint is nearly always behind a follower's log, so each repair would need a flush on the leader, whose disk may be full.
+After a restart, which forgets why the tables are gone, the entries can therefore still go. The discard required a quorum of other replicas that has them.
 
-**Cost:** None.
+**Test:** `TestFollowerWithoutTablesKeepsItsVoteAndEntries` in `internal/store`, with and without a restart. The seed passed with the fix, before later changes altered its schedule.
+
+**Cost:** At most one more checkpoint on the leader.

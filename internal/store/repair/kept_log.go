@@ -17,6 +17,8 @@ type KeptLog struct {
 	*raftlog.Group
 	// Checkpoint is nil for an orphan.
 	Checkpoint *shard.State
+	// IsOutdated is set if the replica has discarded sound tables, because a quorum has committed an entry after the log's last.
+	IsOutdated bool
 }
 
 // HasEntryAfterTerm reports whether the log continues past term, so that a replica in that term may lack its committed entries.
@@ -25,11 +27,13 @@ func (kept *KeptLog) HasEntryAfterTerm(term uint64) bool {
 	return kept != nil && term != 0 && kept.GetTerm(kept.GetLastIndex()) > term
 }
 
-// CheckSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed
+// CheckSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, whose log has every committed
 // entry, or has a later term, which shows that the log was overwritten. It accepts a nil log.
 func (kept *KeptLog) CheckSnapshot(incoming *snapshot.Incoming) *storepb.SnapshotReply {
-	if kept == nil || incoming.IsFromLeader {
+	if kept == nil {
 		return nil
+	} else if incoming.IsFromLeader {
+		return kept.checkLeaderSnapshot(incoming.State)
 	}
 	baseIndex, commitIndex := kept.GetBaseIndex(), kept.GetHardState().Commit
 	baseTerm := kept.GetTerm(baseIndex)
@@ -46,7 +50,19 @@ func (kept *KeptLog) CheckSnapshot(incoming *snapshot.Incoming) *storepb.Snapsho
 	return reply
 }
 
-// IsReplacedBy reports whether the log must go before snapshot is installed. The snapshot of a peer that does not lead may be
+// checkLeaderSnapshot refuses a snapshot that would take entries from an outdated replica, whose disk is sound. A new leader's
+// checkpoint can be far behind its log.
+func (kept *KeptLog) checkLeaderSnapshot(state *shard.State) *storepb.SnapshotReply {
+	lastIndex := kept.GetLastIndex()
+	if !kept.IsOutdated || state.AppliedIndex > lastIndex || state.AppliedTerm > kept.GetTerm(lastIndex) {
+		return nil
+	}
+	reply := snapshot.MakeRefusal("the snapshot ends at index %d, but the replica's log ends at index %d", state.AppliedIndex, lastIndex)
+	reply.RequiredIndex = lastIndex + 1
+	return reply
+}
+
+// IsReplacedBy reports whether the log's entries must go before snapshot is installed. The snapshot of a peer that does not lead may be
 // behind, so the log stays if it has the snapshot's last entry.
 func (kept *KeptLog) IsReplacedBy(incoming *snapshot.Incoming) bool {
 	if kept != nil && kept.Checkpoint != nil && kept.GetLastIndex() < incoming.State.AppliedIndex {
@@ -86,7 +102,7 @@ func (manager *Manager) keepUnusableLogs(unusable []*raftlog.Group, recovered []
 			manager.Replicas.ReserveCorruptShard(found, manager.describeUnusableLog(key))
 		}
 		manager.log.KeepGroup(group)
-		manager.Replicas.SetKeptLog(key.ShardID, &KeptLog{group, checkpoint})
+		manager.Replicas.SetKeptLog(key.ShardID, &KeptLog{Group: group, Checkpoint: checkpoint})
 		isManifestStale = isManifestStale || checkpoint.AppliedIndex < group.GetBaseIndex()
 	}
 	if isManifestStale {
