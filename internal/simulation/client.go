@@ -93,6 +93,9 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 	if failure := request.Validate(); failure != nil {
 		cluster.reportFailure("the simulation made an invalid request %v: %v", request, failure)
 	}
+	if failure := request.Write.RequireCutoff(); failure != nil && cluster.isFaultPhase() {
+		cluster.reportFailure("the simulation made the request %v, which a server refuses from every client: %v", request, failure)
+	}
 	timer := cluster.world.Schedule(client.attemptTimeout, func() { fail(true) })
 	// Both sides get their own copy, as over a network.
 	encoded, _ := request.MarshalVT()

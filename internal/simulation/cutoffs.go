@@ -27,8 +27,8 @@ func newCutoffObservations() cutoffObservations {
 // cutoffCallCount is how many calls a client makes at once for a cutoff, as the Go client does.
 const cutoffCallCount = 3
 
-// requestCutoff passes done the first response, or CUTOFF_TIMEOUT if there is none within the default timeout.
-func (client *client) requestCutoff(spans []*pb.Span, done func(*pb.Response)) {
+// requestCutoff passes done the first response of callCount calls, or CUTOFF_TIMEOUT if there is none within the default timeout.
+func (client *client) requestCutoff(spans []*pb.Span, callCount int, done func(*pb.Response)) {
 	cluster, isDone := client.cluster, false
 	finish := func(response *pb.Response) {
 		if !isDone {
@@ -39,7 +39,7 @@ func (client *client) requestCutoff(spans []*pb.Span, done func(*pb.Response)) {
 	cluster.world.Schedule(pb.DefaultCutoffTimeout, func() {
 		finish(&pb.Response{Error: pb.NewCutoffTimeoutError(pb.DefaultCutoffTimeout, "no node answered")})
 	})
-	for range cutoffCallCount {
+	for range callCount {
 		client.startCall(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}}, cluster.getTime()+pb.DefaultCutoffTimeout, finish)
 	}
 }

@@ -207,3 +207,20 @@ func TestServerKeepsItsCutoffAfterAnAbort(t *testing.T) {
 		}))
 	})
 }
+
+// A frozen node's clock stands still, so only the caller can tell that its cutoff is late.
+func TestPlainCallerGivesUpACutoffThatFrozenNodesDelay(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		require.Nil(scenario.t, scenario.tryWrite(scenario.makePut(1)))
+		failure := scenario.waitForCall(func(done func(*pb.Error)) {
+			for _, frozen := range scenario.machines {
+				scenario.world.Schedule(2*pb.DefaultCutoffTimeout, frozen.freeze())
+			}
+			scenario.newClient(false, time.Minute).runWrite(&pb.WriteRequest{RangeDeletes: listAllSpans()}, cutoffFromPlainCaller, done)
+		})
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, failure.GetCode())
+		scenario.runFor(time.Second)
+		require.Nil(scenario.t, scenario.tryScan())
+		require.Len(scenario.t, scenario.history.reads[0].Rows, 1)
+	})
+}

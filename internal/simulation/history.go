@@ -75,7 +75,9 @@ type cutoffSource uint8
 const (
 	// cutoffFromClient calls GetTimestamp first, as the Go client does.
 	cutoffFromClient cutoffSource = iota
-	// cutoffFromServer sends one attempt without a cutoff or a request ID, as a plain gRPC caller does.
+	// cutoffFromPlainCaller calls GetTimestamp once, and then sends one attempt without a request ID, as a plain gRPC caller does.
+	cutoffFromPlainCaller
+	// cutoffFromServer sends one attempt as it is. Only a node's own callers may leave the cutoff to it.
 	cutoffFromServer
 )
 
@@ -118,22 +120,23 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 		done(response.Error)
 	}
 	deadline := cluster.getTime() + client.timeout
-	switch {
-	case source == cutoffFromServer:
-		client.startCall(&pb.Request{Write: write}, deadline, finish)
-	case record.HasDefaultCutoff && !record.SealsSpans:
-		client.requestCutoff(write.RangeDeletes, func(response *pb.Response) {
-			if response.Error != nil {
-				finish(response)
-				return
-			}
-			record.CutoffTime = min(cluster.getCutoffTime(write), record.StartTime+pb.DefaultCutoffTimeout)
-			write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
-			client.sendWithReruns(write, deadline, finish)
-		})
-	default:
-		client.sendWithReruns(write, deadline, finish)
+	callCount, send := cutoffCallCount, func() { client.sendWithReruns(write, deadline, finish) }
+	if source != cutoffFromClient {
+		callCount, send = 1, func() { client.startCall(&pb.Request{Write: write}, deadline, finish) }
 	}
+	if !record.HasDefaultCutoff || record.SealsSpans || source == cutoffFromServer {
+		send()
+		return
+	}
+	client.requestCutoff(write.RangeDeletes, callCount, func(response *pb.Response) {
+		if response.Error != nil {
+			finish(response)
+			return
+		}
+		record.CutoffTime = min(cluster.getCutoffTime(write), record.StartTime+pb.DefaultCutoffTimeout)
+		write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
+		send()
+	})
 }
 
 func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Response) {

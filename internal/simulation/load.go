@@ -80,7 +80,7 @@ func (cluster *cluster) startRandomCall() {
 	}
 	source, write := cutoffFromClient, cluster.drawWrite()
 	if cluster.random.IntN(8) == 0 {
-		source = cutoffFromServer
+		source = cutoffFromPlainCaller
 	}
 	if cluster.random.IntN(16) == 0 { // More would level the shards' timestamps, which hides a missing rule between shards.
 		write.AfterTimestamp = cluster.history.highestTimestamp

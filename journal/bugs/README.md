@@ -617,6 +617,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A shorter `--keep` deletes every base at once](shorter-keep-removes-all-backups.md) | fixed |
 | [A purge that met a paused leader did not apply to a later import](silent-leader-purge-misses-import.md) | fixed |
 | [Two checks of the simulation are weaker than their promises](simulation-loosened-checks.md) | fixed |
+| [The simulation sent a purge that servers refuse from every client](simulation-sent-refused-purge.md) | fixed |
 | [The size check of a purge uses no relay](size-check-not-relayed.md) | fixed |
 | [A purge of large, very compressible values passed the size limit](size-limit-compressible.md) | fixed |
 | [A purge far above the size limit was accepted](size-limit-missed.md) | fixed |
