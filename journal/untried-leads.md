@@ -139,7 +139,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A suspension of the directory's voters, while other nodes run, delays all retention by its length. | `purge/clockhistory` |
 | The estimate of results counts 216 bytes for an active client that may have 12 KiB. | `shard/active_clients.go` |
 | A restore's budget is for one request. Concurrent live restores, its range deletes, and files of 32 MiB are outside `--memory`. | `backup/` |
-| An S3 server's 409 for a parallel conditional upload cancels the slow first attempt. | `backup/objectstore` |
 | `TestSparseScansMatchReferenceMap` misses its coverage on seeds 18 and 33. Seen. | `lsm/` |
 | The visibility index omits spans with over 1,024 hidden rows, or 64 further live ones, for each tombstone. | `lsm/` |
 | A `count` by a user with only `read` exits with 6 once it outlasts `--history`. Seen. | `cli/` |

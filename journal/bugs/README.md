@@ -64,6 +64,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A purge among very compressible rows frees no space](compressible-rows-hide-garbage.md) | fixed |
 | [A hold that is created as a restore starts makes it omit the backup's holds](concurrent-hold-drops-restored-holds.md) | fixed |
 | [On nodes of 0.9.0, another undo makes a running live restore return purged rows](concurrent-undo-returns-unnamed-rows.md) | open |
+| [S3's status 409 failed an upload that its own slow attempt would have completed](conditional-put-conflict.md) | fixed |
 | [The console shows a purge as erased although a restore would return its rows, and eight smaller false reports](console-differs-from-commands.md) | fixed |
 | [The console shows old, missing or wrong information](console-false-reports.md) | fixed |
 | [The console kept listing an undone purge as overdue](console-lists-undone-purge-overdue.md) | fixed |
@@ -412,6 +413,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A change of leader silenced TidemarkRetentionOverdue while the deletes still failed](new-leader-hides-overdue-retention.md) | fixed |
 | [A split or restart during the wait for change files makes an erasure late](new-replica-repeats-backup-wait.md) | open |
 | [A receipt said "Newer rows: none" without checking its hidden keys](newer-rows-ignore-hidden-keys.md) | fixed |
+| [A repository on a default NFS mount did not show every file to every node](nfs-caches-repository-names.md) | fixed |
 | [A receipt said `erased` while a running node that had joined between two recoveries held the rows](node-between-recoveries.md) | fixed |
 | [The Node.js example sent a purge with a seal without a fence](node-example-unfenced-seal.md) | fixed |
 | [An isolated endpoint failed every purge of the Node.js example](node-isolated-endpoint.md) | fixed |

@@ -26,6 +26,8 @@ import (
 // maxAttemptCount is low because the callers repeat failed work, and report why.
 const maxAttemptCount = 3
 
+const minConflictDelay, maxConflictDelay = 50 * time.Millisecond, 2 * time.Second
+
 // callIDMetadata is the key of the user metadata that identifies the CreateFile of an object.
 const callIDMetadata = "Tidemark-Call-Id"
 
@@ -133,13 +135,31 @@ func (store *bucketStore) putObject(name string, data []byte, options minio.PutO
 	options.DisableContentSha256 = true // One hash of the whole body replaces those of its chunks.
 	var startedCount atomic.Int64
 	info, err := runAttempts(store, transferTimeout, stallTimeouts, func(ctx context.Context) (minio.UploadInfo, error) {
-		startedCount.Add(1)
-		return store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]), options)
+		return retryConflicts(ctx, func() (minio.UploadInfo, error) {
+			startedCount.Add(1)
+			return store.client.PutObject(ctx, store.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]), options)
+		})
 	})
 	if err == nil {
 		store.hasVersionID.Store(info.VersionID != "" && info.VersionID != "null")
 	}
 	return startedCount.Load(), convertError("write", name, err)
+}
+
+// retryConflicts repeats put while the server refuses it for a concurrent write of the same key, which minio-go does not.
+// That write may be an earlier attempt of the same call, whose outcome then ends ctx.
+func retryConflicts(ctx context.Context, put func() (minio.UploadInfo, error)) (minio.UploadInfo, error) {
+	for delay := minConflictDelay; ; delay = min(2*delay, maxConflictDelay) {
+		info, err := put()
+		if code := minio.ToErrorResponse(err).Code; code != "ConditionalRequestConflict" && code != "OperationAborted" {
+			return info, err
+		}
+		select {
+		case <-ctx.Done():
+			return info, err
+		case <-time.After(delay):
+		}
+	}
 }
 
 // CheckVersioning asks the server only after a version ID, which some servers return for every bucket. The credentials may not

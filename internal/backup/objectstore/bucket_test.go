@@ -144,3 +144,43 @@ func TestVersioningIsDetectedAfterAWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestCreationContinuesAfterAConflict(t *testing.T) {
+	for name, test := range map[string]struct {
+		// isFirstSlow keeps the first request unanswered until the server has refused two others.
+		isFirstSlow bool
+		finalStatus int
+		expected    error
+	}{
+		"with its own slow attempt":  {true, http.StatusOK, nil},
+		"with a writer that fails":   {false, http.StatusOK, nil},
+		"with a writer that creates": {false, http.StatusPreconditionFailed, fs.ErrExist},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var requestCount atomic.Int64
+			refused := make(chan struct{})
+			store := openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				switch count := requestCount.Add(1); {
+				case test.isFirstSlow && count == 1:
+					select {
+					case <-refused:
+					case <-request.Context().Done():
+					}
+				case test.isFirstSlow || count == 1:
+					writer.WriteHeader(http.StatusConflict)
+					_, _ = io.WriteString(writer, "<Error><Code>ConditionalRequestConflict</Code></Error>")
+					if count == 3 {
+						close(refused)
+					}
+				default:
+					writer.WriteHeader(test.finalStatus)
+				}
+			})
+			if test.isFirstSlow {
+				store.stallTimeouts = []time.Duration{0, 200 * time.Millisecond, time.Minute}
+			}
+			require.ErrorIs(t, store.CreateFile("segments/1", []byte("rows")), test.expected)
+		})
+	}
+}

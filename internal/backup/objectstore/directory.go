@@ -35,11 +35,12 @@ type directoryStore struct {
 	ctx  context.Context
 	path string
 	// calls has an element for each goroutine that uses the file system, even if its caller has stopped waiting.
-	calls chan struct{}
+	calls  chan struct{}
+	mounts mountChecker
 }
 
 func newDirectoryStore(ctx context.Context, path string) *directoryStore {
-	return &directoryStore{ctx: ctx, path: path, calls: make(chan struct{}, maxCallCount)}
+	return &directoryStore{ctx: ctx, path: path, calls: make(chan struct{}, maxCallCount), mounts: mountChecker{listMounts: listMountsIfNFS}}
 }
 
 // awaitCall runs call in a goroutine, because nothing interrupts a call on a hung mount. It stops waiting after timeout.
@@ -86,8 +87,11 @@ func runInRoot[Result any](store *directoryStore, name string, timeout time.Dura
 
 func (store *directoryStore) openRoot(needsMarker bool) (*os.Root, error) {
 	root, err := os.OpenRoot(store.path + "/") // With the slash, a file fails with ENOTDIR.
-	if err == nil && needsMarker {
-		if _, err = root.Lstat(MarkerName); err != nil {
+	if err == nil {
+		if err = store.mounts.checkDirectory(root); err == nil && needsMarker {
+			_, err = root.Lstat(MarkerName)
+		}
+		if err != nil {
 			_ = root.Close()
 		}
 	}

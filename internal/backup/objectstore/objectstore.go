@@ -80,10 +80,11 @@ func selectNames(names []string, after string, maxCount int) []string {
 	return names[:min(len(names), maxCount)]
 }
 
-// IsInvalidLocation reports whether err means that the store's URL names neither an existing bucket nor a possible directory.
+// IsInvalidLocation reports whether err means that the store's URL names neither an existing bucket nor a usable directory.
 func IsInvalidLocation(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return response.Code == minio.NoSuchBucket || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
+	return response.Code == minio.NoSuchBucket || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) ||
+		errors.Is(err, errCachingMount)
 }
 
 // ParseURL returns the canonical form of a store's URL. Its errors omit the text, which may hold credentials by mistake.
