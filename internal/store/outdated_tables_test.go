@@ -73,7 +73,7 @@ func TestFollowerWithoutTablesKeepsItsVoteAndEntries(t *testing.T) {
 			cluster.connectGroups(cluster.nodes)
 			cluster.waitUntil("a snapshot", 10*time.Second, func() bool { return voter.store.GetStats().InstalledSnapshots > 0 })
 			actual := getLog(voter).GetHardState()
-			require.Equal(t, [2]uint64{expected.Term, uint64(expected.Vote)}, [2]uint64{actual.Term, uint64(actual.Vote)}, "the term and vote")
+			require.Equal(t, [2]uint64{expected.Term, expected.Vote}, [2]uint64{actual.Term, actual.Vote}, "the term and vote")
 			if !restarts { // A start cannot tell discarded tables from lost ones.
 				require.Greater(t, getLog(voter).GetBaseIndex(), lastIndex, "the index of the snapshot")
 			}
