@@ -115,7 +115,7 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 0, "replace the length of a scenario that repeats its faults")
 	flags.StringVar(&options.Directory, "dir", "", "where the nodes' data goes (default: the temporary directory)")
 	flags.DurationVar(&options.TimelineInterval, "timeline", 0,
-		"at this interval, print the latencies in ms, and each node's leaderships, leader share, request rate, cores and lag")
+		"at this interval, print the latencies in ms, and each node's leaderships, loop utilization, request rate, cores and lag")
 	flags.BoolVar(&options.KeepsFiles, "keep", false, "keep the nodes' logs and data after a pass too")
 	return command
 }

@@ -49,7 +49,7 @@ func (harness *Harness) startTimeline() (stop func()) {
 // nodeSampler holds the previous status of one node, or nil.
 type nodeSampler struct{ previous *pb.NodeStatus }
 
-// describeNode returns the node's leaderships, leader share, requests per second as a leader, cores in use and lag.
+// describeNode returns the node's leaderships, loop utilization, requests per second as a leader, cores in use and lag.
 func (sampler *nodeSampler) describeNode(ctx context.Context, node *local.Node) string {
 	const unknown = "-"
 	connection, err := node.Dial() // A kept connection would back off while the node is down.
@@ -64,7 +64,7 @@ func (sampler *nodeSampler) describeNode(ctx context.Context, node *local.Node) 
 		return unknown
 	}
 	elapsed := time.Duration(status.UptimeNanoseconds - previous.UptimeNanoseconds)
-	return fmt.Sprintf("%d x%.1f %3.0fk/s %.1fc %.1fs", status.LeaderCount, status.Counters["liveness_leader_share"],
+	return fmt.Sprintf("%d x%.1f %3.0fk/s %.1fc %.1fs", status.LeaderCount, status.Counters["liveness_utilization"],
 		max(0, sumRequests(status)-sumRequests(previous))/elapsed.Seconds()/1000,
 		float64(status.CpuNanoseconds-previous.CpuNanoseconds)/float64(elapsed), time.Duration(status.LagNanoseconds).Seconds())
 }

@@ -38,6 +38,7 @@ func (fleet *fleet) startReads(shardCount int, totalRate float64) (requestCounts
 				}
 				for ; dueCount >= 1; dueCount-- {
 					requestCounts[target.id-1]++
+					target.requestTime += fleet.requestCost
 					request := &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(index)}}
 					target.process.Post(func() { target.Serve(request, func(*pb.Response) {}) })
 				}
@@ -49,8 +50,18 @@ func (fleet *fleet) startReads(shardCount int, totalRate float64) (requestCounts
 }
 
 func TestUnevenLoadCausesFewTransfers(t *testing.T) {
+	t.Run("with primaries", func(t *testing.T) { checkUnevenLoad(t, true) })
+	t.Run("spread", func(t *testing.T) { checkUnevenLoad(t, false) })
+}
+
+func checkUnevenLoad(t *testing.T, hasRoom bool) {
 	const nodeCount, shardCount, nodeRate = 12, 360, 600
 	fleet := newFleet(t, nodeCount)
+	for _, target := range fleet.nodes {
+		if !hasRoom {
+			target.utilization, fleet.requestCost = 0.4, time.Second/4/nodeRate
+		}
+	}
 	fleet.preSplit(shardCount)
 	fleet.world.RunFor(5 * time.Second)
 	requestCounts := fleet.startReads(shardCount, nodeCount*nodeRate)
@@ -67,6 +78,10 @@ func TestUnevenLoadCausesFewTransfers(t *testing.T) {
 	}
 	measure("first balancing", 15*time.Second)
 	steadyCount, steadyLoad := measure("steady", 20*time.Second)
+	if hasRoom {
+		sorted := slices.Sorted(slices.Values(requestCounts))
+		require.Less(t, sorted[nodeCount-nodeCount/3-1], sorted[nodeCount-nodeCount/3]/20, "a third of the nodes serve nearly all requests")
+	}
 	for _, target := range fleet.nodes {
 		fleet.isCutOff[target.id] = target.config.Zone == getZone(1)
 	}
@@ -77,5 +92,7 @@ func TestUnevenLoadCausesFewTransfers(t *testing.T) {
 	laterReturnCount, returnLoad := measure("zone has returned", 10*time.Second)
 	require.Less(t, steadyCount, shardCount/10)
 	require.Less(t, max(cutCount+laterCutCount, returnCount+laterReturnCount), shardCount/zoneCount)
-	require.Less(t, max(steadyLoad, cutLoad, returnLoad), 1.25)
+	if !hasRoom {
+		require.Less(t, max(steadyLoad, cutLoad, returnLoad), 1.25)
+	}
 }

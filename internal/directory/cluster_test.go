@@ -40,6 +40,9 @@ type testNode struct {
 	config  node.Config
 	disk    *memfs.FS
 	process *simenv.Process
+	// The loop reports utilization, a share of the time, and requestTime as busy.
+	utilization float64
+	requestTime time.Duration
 	// failure is why the node stopped itself.
 	failure error
 }
@@ -123,6 +126,9 @@ func (cluster *testCluster) startNode(target *testNode) (err error) {
 	network := process.NewTransport(target.id, target.address, config.Clock)
 	network.SetClusterID(identity.ClusterID(config.Recovery.History.GetLastPlan().GetSuccessorId()))
 	config.Transport, config.Identity.ClusterID = network, config.Recovery.GetClusterID()
+	config.GetBusyTime = func() time.Duration {
+		return time.Duration(target.utilization*float64(process.GetMonotonicTime())) + target.requestTime
+	}
 	target.process, target.config.Founding = process, nil
 	if target.Node, err = node.Start(config); err != nil {
 		process.Kill()

@@ -25,6 +25,8 @@ type fleet struct {
 	// These are indexed by node ID.
 	sentBytes, receivedBytes []float64
 	isCutOff                 []bool
+	// requestCost is the busy time of each read of startReads.
+	requestCost time.Duration
 }
 
 func (fleet *fleet) countTransfers() (count uint64) {

@@ -100,9 +100,11 @@ func TestPreSplitSpreadsReplicasAndLeaders(t *testing.T) {
 	t.Log("pre-split took", cluster.preSplit(shardCount))
 	cluster.waitUntil("every shard is placed", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
 	require.Len(t, cluster.listDescriptors(), shardCount+1)
-	t.Log("balance took", cluster.waitUntil("replicas and leaders are even", time.Minute, func() bool {
-		return !slices.ContainsFunc(cluster.nodes, func(target *testNode) bool {
-			return len(target.Store.ListReplicas()) > 5*shardCount/nodeCount*5/4 || target.countLeaderships() > shardCount/nodeCount*5/4
+	t.Log("balance took", cluster.waitUntil("replicas are even, and each cell has one leader", time.Minute, func() bool {
+		// The directory's leader may be another node.
+		leaders := slices.DeleteFunc(slices.Clone(cluster.nodes), func(target *testNode) bool { return target.countLeaderships() <= 1 })
+		return len(leaders) == nodeCount/3 && !slices.ContainsFunc(cluster.nodes, func(target *testNode) bool {
+			return len(target.Store.ListReplicas()) > 5*shardCount/nodeCount*5/4 || target.countLeaderships() > 3*shardCount/nodeCount*5/4
 		})
 	}))
 	cluster.requireRows(cluster.nodes[3], 20)

@@ -77,7 +77,7 @@ func (reporter *reporter) runTick() {
 		}
 	}
 	replicas := reporter.options.Store.ListReplicas()
-	reporter.meter.Measure(replicas)
+	reporter.balancer.Measure(replicas)
 	reporter.measuredLeaders = nil
 	for _, replica := range replicas {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
@@ -268,7 +268,7 @@ func (directory *Directory) makeNodeSummary(totals *directorypb.NodeSummary) *di
 		DiskSpareBytes: options.Store.Disk.GetUnreservedBytes(),
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
-		Capacity: float32(options.Tuning.Capacity), LeaderCapacity: float32(options.Liveness.GetLoad(options.NodeID).Capacity),
+		Capacity: float32(options.Tuning.Capacity), LeaderCapacity: float32(directory.balancer.GetLeaderCapacity()),
 	}
 }
 

@@ -8,14 +8,12 @@ import (
 )
 
 // Each node measures its latencies, sends them with its heartbeats, and compares each with its median peer's.
-// The result is its leader share: the fraction of its capacity that it offers for leaderships.
 //
-//	latency            share                     also
-//	normal             rises to 1 in Probation
-//	above slowLimit    falls to 0 in shedTime
-//	above faultLimit   0 at once                 the node is degraded, and restricts itself
+//	latency                        the node
+//	above slowLimit for maxExcessTime   is slow, and leads only what its peers have no room for
+//	above faultLimit               is degraded, and restricts itself
 //
-// A share that reaches 0 stays there for a probation. See journal/leader-share.md.
+// Both states last for a probation. See journal/leadership-controller.md.
 
 // The signals index latencies.
 const (
@@ -44,12 +42,12 @@ func (limit latencyLimit) isExceeded(latency, reference time.Duration) bool {
 var (
 	slowLimit  = latencyLimit{2, 3 * time.Millisecond}
 	faultLimit = latencyLimit{3, 20 * time.Millisecond}
-	// recoveryLimit replaces slowLimit for a node without a share, because leaderships would raise its latency again.
+	// recoveryLimit replaces slowLimit for a slow node, because leaderships would raise its latency again.
 	recoveryLimit = latencyLimit{1.25, 2 * time.Millisecond}
 )
 
-// shedTime is long enough for a node that only has too many leaderships to recover before it has none.
-const shedTime = 4 * time.Second
+// maxExcessTime is long enough for a node that only has too many leaderships to shed some.
+const maxExcessTime = 4 * time.Second
 
 // diskDelayLifetime is for how many times its own length a disk delay remains a reference for the peers. Long delays recur
 // at long intervals, so among equally slow nodes the last ones to have had one would otherwise appear to be the only ones.
@@ -62,8 +60,7 @@ type healthReport struct {
 	current, recent latencies
 	// downCount is the number of its peers that are down.
 	downCount uint16
-	// shedShare is 1 minus the leader share, so that a node without a report has a full share.
-	shedShare float64
+	isSlow    bool
 	// usedCores is the recent CPU usage of its process.
 	usedCores float64
 	load      Load
@@ -73,10 +70,15 @@ type healthReport struct {
 type health struct {
 	report     healthReport
 	loop, disk estimator
+	// unexplainedLoop follows Sample.LoopDelay.
+	unexplainedLoop estimator
+	// excessTime grows while a latency is above slowLimit, and otherwise falls.
+	excessTime time.Duration
 	// stalledTickCount is the number of ticks for which a stalled round trip still restricts the node.
 	stalledTickCount int
-	cpuTime          time.Duration
-	// busyEndTime is the uptime until which the estimate of the loop includes a time of excess load.
+	// These are the monotonic time of the last sample, and the totals at that time.
+	sampleTime, cpuTime, busyTime time.Duration
+	// busyEndTime is the uptime until which the estimates include a time above busyUtilization.
 	busyEndTime time.Duration
 	probation   probation
 	// symptoms stay set until the uptime symptomsEndTime.
@@ -89,21 +91,20 @@ func (monitor *Monitor) IsDegraded(node identity.NodeID) bool {
 	return monitor.GetRestrictions(node)&RestrictionsDegraded != 0
 }
 
-// IsSlow reports whether node is degraded, or has given up its whole leader share. No commit should wait for it.
+// IsSlow reports whether node is degraded, or has been slower than its peers for seconds. No commit should wait for it.
 func (monitor *Monitor) IsSlow(node identity.NodeID) bool {
-	return monitor.IsDegraded(node) || monitor.getReport(node).isSlow()
+	return monitor.IsDegraded(node) || monitor.getReport(node).isSlow
 }
 
-func (report *healthReport) isSlow() bool { return report.shedShare == 1 }
+// ShouldLead is false for a node that cannot lead, is slow or keeps failing. Such a node still leads a shard that no other can.
+func (monitor *Monitor) ShouldLead(node identity.NodeID) bool {
+	return monitor.isReliable(node) && !monitor.IsSlow(node)
+}
 
-// GetLeaderShare returns the fraction of its capacity with which node should lead. It is zero for a node that cannot lead,
-// is slow or keeps failing. Such a node still leads a shard that no other can.
-func (monitor *Monitor) GetLeaderShare(node identity.NodeID) float64 {
+// isReliable reports whether node can lead, and is not on probation for its failures.
+func (monitor *Monitor) isReliable(node identity.NodeID) bool {
 	state, now := monitor.peers[node], monitor.getUptime()
-	if !monitor.CanLead(node) || state != nil && state.failures.isOnProbation(now, now < monitor.health.busyEndTime) {
-		return 0
-	}
-	return 1 - monitor.getReport(node).shedShare
+	return monitor.CanLead(node) && (state == nil || !state.failures.isOnProbation(now, now < monitor.health.busyEndTime))
 }
 
 // getReport returns an empty report for an unwatched node.
@@ -122,30 +123,31 @@ func (monitor *Monitor) getUptime() time.Duration {
 }
 
 // updateHealth takes one tick's samples, of which stall is the tick's own delay. It returns the node's symptoms.
-func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
+func (monitor *Monitor) updateHealth(stall time.Duration, sample Sample) Restriction {
 	health, report := &monitor.health, &monitor.health.report
 	if monitor.options.GetSyncDelay != nil {
 		health.disk.addSample(monitor.options.GetSyncDelay())
 	}
 	health.loop.addSample(stall)
+	health.unexplainedLoop.addSample(sample.LoopDelay)
 	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
 	report.downCount = uint16(len(monitor.peers) - monitor.GetStats().LiveCount)
-	monitor.sampleLoad(HeartbeatInterval + stall)
 	own := [signalCount]estimate{health.loop.estimate, health.disk.estimate, monitor.estimateRoundTrip(), monitor.estimateLossDelay()}
 	commonStall := monitor.updateTimeout(own[signalRoundTrip])
 
 	// A sync includes the wait for this loop, and a round trip also that for a peer's.
 	ownWait := report.stall
-	if monitor.getUptime() < health.busyEndTime { // The balancer corrects that, and any other node would be as slow with this load.
-		own[signalLoop].sustained, ownWait = 0, 2*ownWait
+	if monitor.getUptime() < health.busyEndTime { // Any other node would be as slow with this load.
+		ownWait *= 2
 	}
+	own[signalLoop].sustained = monitor.estimateComparableDelay()
 	own[signalDisk].sustained -= ownWait
 	own[signalRoundTrip].sustained -= ownWait + commonStall
 	own[signalRoundTrip].recent = max(0, own[signalRoundTrip].recent-commonStall)
 	own[signalDisk].recent = max(own[signalDisk].recent, min(report.recent[signalDisk], maxStall)-HeartbeatInterval/diskDelayLifetime)
 	var symptom Restriction
-	isSlow, limit := false, slowLimit
-	if report.isSlow() {
+	isAboveLimit, limit := false, slowLimit
+	if report.isSlow {
 		limit = recoveryLimit
 	}
 	for signal, latency := range own {
@@ -155,10 +157,10 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 			symptom = signalSymptoms[signal]
 		}
 		// Without requests, the node's syncs are background work, and the idle disks of its peers are no reference for them.
-		hasReference := signal != signalDisk || reference > 0 || report.load.RequestRate >= 1 || report.shedShare > 0
-		isSlow = isSlow || symptom != 0 || hasReference && limit.isExceeded(latency.sustained, reference)
+		hasReference := signal != signalDisk || reference > 0 || report.load.RequestRate >= 1 || health.excessTime > 0
+		isAboveLimit = isAboveLimit || symptom != 0 || hasReference && limit.isExceeded(latency.sustained, reference)
 	}
-	monitor.updateShare(isSlow, symptom)
+	monitor.updateSlowness(isAboveLimit, symptom)
 	return health.symptoms | monitor.detectStalls(commonStall)
 }
 
@@ -171,22 +173,24 @@ func (monitor *Monitor) findReferenceLatency(signal int) time.Duration {
 	return monitor.findMedian(monitor.health.report.recent[signal], getLatency)
 }
 
-func (monitor *Monitor) updateShare(isSlow bool, symptom Restriction) {
+// updateSlowness takes whether a latency exceeds its limit in this tick.
+func (monitor *Monitor) updateSlowness(isAboveLimit bool, symptom Restriction) {
 	health, report, now := &monitor.health, &monitor.health.report, monitor.getUptime()
-	wasSlow := report.isSlow()
+	wasSlow := report.isSlow
 	switch {
 	case symptom != 0:
-		report.shedShare = 1
-	case isSlow:
-		report.shedShare = min(1, report.shedShare+float64(HeartbeatInterval)/float64(shedTime))
+		health.excessTime = maxExcessTime
+	case isAboveLimit:
+		health.excessTime = min(maxExcessTime, health.excessTime+HeartbeatInterval)
 	case now >= health.probation.endTime:
-		report.shedShare = max(0, report.shedShare-float64(HeartbeatInterval)/float64(Probation))
+		health.excessTime = max(0, health.excessTime-HeartbeatInterval/2)
 	case monitor.areMostNodesSlow():
 		health.probation.endTime, health.symptomsEndTime = now, now
 	}
-	if isSlow && wasSlow {
+	report.isSlow = health.excessTime == maxExcessTime
+	if isAboveLimit && wasSlow {
 		health.probation.extend(now)
-	} else if isSlow && report.isSlow() {
+	} else if isAboveLimit && report.isSlow {
 		health.probation.begin(now)
 	}
 	if symptom != 0 {
@@ -197,8 +201,8 @@ func (monitor *Monitor) updateShare(isSlow bool, symptom Restriction) {
 	} else if now >= health.symptomsEndTime {
 		health.symptoms = 0
 	}
-	if wasSlow != report.isSlow() {
-		monitor.options.Logger.Info("leader share changed", "is_slow", report.isSlow(), "loop_delay", health.loop.sustained,
+	if wasSlow != report.isSlow {
+		monitor.options.Logger.Info("slowness changed", "is_slow", report.isSlow, "loop_delay", health.loop.sustained,
 			"sync_delay", health.disk.sustained, "round_trip", monitor.stats.RoundTrip, "loss_delay", report.recent[signalLoss])
 	}
 }

@@ -61,7 +61,7 @@ func TestTwoSlowNodesAreDegradedUntilTheyHaveStayedHealthy(t *testing.T) {
 			world.RunFor(probation - time.Second)
 			require.True(t, nodes[5].IsDegraded(1) && !nodes[5].CanLead(1))
 			world.RunFor(5 * time.Second)
-			require.True(t, nodes[5].GetLeaderShare(1) > 0 && nodes[5].GetLeaderShare(2) > 0)
+			require.True(t, nodes[5].ShouldLead(1) && nodes[5].ShouldLead(2))
 		}
 	})
 }
@@ -133,36 +133,35 @@ func TestOnlyARepeatedUnplannedFailureStartsAProbation(t *testing.T) {
 					nodes[2] = startNode(world, 2, 5)
 				}
 				world.RunFor(time.Second)
-				require.Equal(t, count == 0 || failure == "drain", nodes[1].GetLeaderShare(2) == 1, "%s %d", failure, count)
+				require.Equal(t, count == 0 || failure == "drain", nodes[1].ShouldLead(2), "%s %d", failure, count)
 			}
 			world.RunFor(Probation)
-			require.Equal(t, 1.0, nodes[1].GetLeaderShare(2))
+			require.True(t, nodes[1].ShouldLead(2))
 		})
 	}
 }
 
-func TestNodeThatIsBusyWithInheritedLoadKeepsItsShare(t *testing.T) {
-	for requestRate, expectedShare := range map[float64]float64{900: 0, 1500: 1} {
+func TestLoopDelayCountsOnlyWithoutOwnWork(t *testing.T) {
+	for _, isWorking := range []bool{false, true} {
 		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
-			for _, node := range nodes[2:] {
-				node.SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: 1000, Capacity: 1} })
+			if isWorking {
+				nodes[1].process.ConsumeCPU(time.Minute)
+				nodes[1].SetLoadSource(func() Load { return Load{Capacity: 1, LeaderReport: LeaderReport{Utilization: 1}} })
 			}
-			nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 3, RequestRate: requestRate, Capacity: 1} })
-			nodes[1].process.ConsumeCPU(time.Minute)
 			nodes[1].process.SetCycleLatency(simenv.Latency{Min: 30 * time.Millisecond, Max: 40 * time.Millisecond})
 			world.RunFor(10 * time.Second)
-			require.Equal(t, expectedShare, nodes[2].GetLeaderShare(1))
+			require.Equal(t, isWorking, nodes[2].ShouldLead(1))
 		})
 	}
 }
 
-func TestMildlySlowNodeLosesItsShareGraduallyAndIsNotDegraded(t *testing.T) {
+func TestMildlySlowNodeIsSlowAfterSecondsAndIsNotDegraded(t *testing.T) {
 	runSeeds(t, 9, func(t *testing.T, world *simenv.World, nodes []*testNode) {
 		for _, node := range nodes[1:5] {
 			node.process.SetCycleLatency(simenv.Latency{Min: 5 * time.Millisecond, Max: 10 * time.Millisecond})
 		}
 		world.RunFor(3500 * time.Millisecond)
-		require.InDelta(t, 0.5, nodes[9].GetLeaderShare(1), 0.2)
+		require.True(t, nodes[9].ShouldLead(1))
 		world.RunFor(3 * time.Second)
 		for id := identity.NodeID(1); id <= 9; id++ {
 			require.Equal(t, id < 5, nodes[9].IsSlow(id), "node %d", id)
@@ -173,10 +172,7 @@ func TestMildlySlowNodeLosesItsShareGraduallyAndIsNotDegraded(t *testing.T) {
 
 func TestBusyNodeWaivesTheProbationOfARepeatedCrash(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
-		for _, node := range nodes[3:] {
-			node.SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: 1000, Capacity: 1} })
-		}
-		nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 4, RequestRate: 2000, Capacity: 1} })
+		nodes[1].SetLoadSource(func() Load { return Load{Capacity: 1, LeaderReport: LeaderReport{Utilization: 1}} })
 		nodes[1].process.ConsumeCPU(time.Minute)
 		for range 2 {
 			nodes[2].process.Kill()
@@ -184,18 +180,18 @@ func TestBusyNodeWaivesTheProbationOfARepeatedCrash(t *testing.T) {
 			nodes[2] = startNode(world, 2, 5)
 			world.RunFor(time.Second)
 		}
-		require.Equal(t, 1.0, nodes[1].GetLeaderShare(2))
-		require.Zero(t, nodes[3].GetLeaderShare(2))
+		require.True(t, nodes[1].ShouldLead(2))
+		require.False(t, nodes[3].ShouldLead(2))
 	})
 }
 
-func TestBackgroundSyncsBesideIdleDisksCostNoShare(t *testing.T) {
-	for requestRate, expectedShare := range map[float64]float64{0: 1, 100: 0} {
+func TestBackgroundSyncsBesideIdleDisksMakeNoNodeSlow(t *testing.T) {
+	for requestRate, expected := range map[float64]bool{0: true, 100: false} {
 		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
 			nodes[1].SetLoadSource(func() Load { return Load{LeaderCount: 2, RequestRate: requestRate, Capacity: 1} })
 			nodes[1].syncDelay = 9 * time.Millisecond
 			world.RunFor(10 * time.Second)
-			require.Equal(t, expectedShare, nodes[2].GetLeaderShare(1))
+			require.Equal(t, expected, nodes[2].ShouldLead(1))
 		})
 	}
 }

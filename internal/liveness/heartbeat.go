@@ -38,8 +38,12 @@ func (restrictions Restriction) ListNames() (names []string) {
 	return names
 }
 
-// heartbeatBytes is the size of a heartbeat without unreachedNodes.
-const heartbeatBytes = 106
+const (
+	// heartbeatBytes is the size of the fields before unreachedNodes, and leaderReportBytes of those after it, which release 0.13.0 lacks.
+	heartbeatBytes, leaderReportBytes = 106, 12
+
+	flagPeriodic, flagCatchingUp = 1, 2
+)
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -62,7 +66,7 @@ type heartbeat struct {
 }
 
 // listFields returns the fields that follow wallTime, in their encoded order.
-func (message *heartbeat) listFields() (times [4]*time.Duration, delays [10]*time.Duration, numbers [5]*float64) {
+func (message *heartbeat) listFields(slowFlag *float64) (times [4]*time.Duration, delays [10]*time.Duration, numbers [5]*float64) {
 	report, current, recent := &message.report, &message.report.current, &message.report.recent
 	times = [...]*time.Duration{&message.sendTime, &message.echoTime, &message.holdDelay, &message.silence}
 	delays = [...]*time.Duration{
@@ -70,17 +74,24 @@ func (message *heartbeat) listFields() (times [4]*time.Duration, delays [10]*tim
 		&current[0], &current[1], &current[2], &current[3], &recent[0], &recent[1], &recent[2], &recent[3],
 	}
 	load := &report.load
-	return times, delays, [...]*float64{&report.shedShare, &report.usedCores, &load.LeaderCount, &load.RequestRate, &load.Capacity}
+	return times, delays, [...]*float64{slowFlag, &report.usedCores, &load.LeaderCount, &load.RequestRate, &load.Capacity}
 }
 
 func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	var flags byte
 	if message.isPeriodic {
-		flags = 1
+		flags = flagPeriodic
+	}
+	report, slowFlag := message.report.load.LeaderReport, 0.0
+	if report.IsCatchingUp {
+		flags |= flagCatchingUp
+	}
+	if message.report.isSlow {
+		slowFlag = 1
 	}
 	buffer = append(buffer, flags, byte(message.restrictions))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
-	times, delays, numbers := message.listFields()
+	times, delays, numbers := message.listFields(&slowFlag)
 	for _, field := range times {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(*field))
 	}
@@ -95,7 +106,9 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	for _, node := range message.unreachedNodes {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(node))
 	}
-	return buffer
+	buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(report.Utilization)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(report.Slowness)))
+	return binary.LittleEndian.AppendUint32(buffer, report.Claim)
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
@@ -103,10 +116,13 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		return heartbeat{}, false
 	}
 	message := heartbeat{
-		isPeriodic: payload[0]&1 != 0, restrictions: Restriction(payload[1]), wallTime: hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
+		isPeriodic: payload[0]&flagPeriodic != 0, restrictions: Restriction(payload[1]), wallTime: hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
 	}
+	report := &message.report.load.LeaderReport
+	report.Utilization, report.IsCatchingUp = -1, payload[0]&flagCatchingUp != 0
 	payload = payload[10:]
-	times, delays, numbers := message.listFields()
+	var slowFlag float64
+	times, delays, numbers := message.listFields(&slowFlag)
 	for _, field := range times {
 		*field, payload = time.Duration(binary.LittleEndian.Uint64(payload)), payload[8:]
 	}
@@ -114,9 +130,9 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		*field, payload = time.Duration(binary.LittleEndian.Uint32(payload))*time.Microsecond, payload[4:]
 	}
 	for _, field := range numbers {
-		*field, payload = float64(math.Float32frombits(binary.LittleEndian.Uint32(payload))), payload[4:]
+		*field, payload = decodeFloat(payload), payload[4:]
 	}
-	message.report.downCount = binary.LittleEndian.Uint16(payload)
+	message.report.isSlow, message.report.downCount = slowFlag == 1, binary.LittleEndian.Uint16(payload)
 	nodeCount, nodes := int(binary.LittleEndian.Uint16(payload[2:])), payload[4:]
 	if len(nodes) < 4*nodeCount {
 		return heartbeat{}, false
@@ -124,5 +140,12 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 	for index := range nodeCount {
 		message.unreachedNodes = append(message.unreachedNodes, identity.NodeID(binary.LittleEndian.Uint32(nodes[4*index:])))
 	}
+	if payload = nodes[4*nodeCount:]; len(payload) >= leaderReportBytes {
+		report.Utilization, report.Slowness, report.Claim = decodeFloat(payload), decodeFloat(payload[4:]), binary.LittleEndian.Uint32(payload[8:])
+	}
 	return message, message.silence >= 0
+}
+
+func decodeFloat(payload []byte) float64 {
+	return float64(math.Float32frombits(binary.LittleEndian.Uint32(payload)))
 }

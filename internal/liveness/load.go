@@ -9,12 +9,8 @@ import (
 const (
 	// estimatorWindow is the time that an estimator remembers.
 	estimatorWindow = ticksPerPeriod * periodCount * HeartbeatInterval
-	// From busyCores of CPU usage, a node's own work can delay its loop.
-	busyCores = 0.5
-	// excessUsageFactor, times the mean CPU usage, is above the imbalance that the balancer leaves.
-	excessUsageFactor = 1.05
-	// A request rate that comparablePeerCount peers reach to within comparableRateFactor is ordinary: their latency shows what it costs.
-	comparablePeerCount, comparableRateFactor = 5, 0.8
+	// From busyUtilization, a node's own work lengthens its syncs and round trips.
+	busyUtilization = 0.6
 )
 
 // Load is the work of a node as a leader.
@@ -22,20 +18,49 @@ type Load struct {
 	LeaderCount, RequestRate float64
 	// Capacity has the same unit on all nodes. Zero asks for no leaderships.
 	Capacity float64
+	LeaderReport
 }
 
-// SetLoadSource sets the function that returns the own node's load and its full capacity.
+// LeaderReport is the state of a node's leadership controller.
+type LeaderReport struct {
+	// Utilization is the recent share of the time that the node's loop was busy. It is negative if the node's release does not report it.
+	Utilization float64
+	// Slowness is about the share of the time that the node loses to its host.
+	Slowness float64
+	// Claim is positive on a node that asks for all leaderships of its cell. A later claim is higher.
+	Claim        uint32
+	IsCatchingUp bool
+}
+
+// Sample holds the own node's measurements of one tick.
+type Sample struct {
+	Duration time.Duration
+	// Utilization is the share of Duration that the loop was busy, and StolenShare the recent result of Options.GetStolenShare.
+	Utilization, StolenShare float64
+	// LoopDelay is the part of the tick's delay that the node's own work does not explain.
+	LoopDelay time.Duration
+}
+
+// SetLoadSource sets the function that returns the own node's load.
 func (monitor *Monitor) SetLoadSource(getLoad func() Load) { monitor.getOwnLoad = getLoad }
 
-// GetLoad returns the own node's load, or a peer's at its last heartbeat. The capacity is scaled by GetLeaderShare.
+// SetSampleCallback sets a callback that runs in each tick, before the node's load is sent to its peers.
+func (monitor *Monitor) SetSampleCallback(callback func(Sample)) { monitor.onSample = callback }
+
+// GetLoad returns the own node's load, or a peer's at its last heartbeat. A node that cannot lead or keeps failing has no capacity.
 func (monitor *Monitor) GetLoad(node identity.NodeID) Load {
 	load := monitor.getReport(node).load
 	if node == monitor.options.NodeID {
 		load = monitor.getOwnLoad()
 	}
-	load.Capacity *= monitor.GetLeaderShare(node)
+	if !monitor.isReliable(node) {
+		load.Capacity = 0
+	}
 	return load
 }
+
+// GetUtilization returns the recent share of the time that the own node's loop was busy.
+func (monitor *Monitor) GetUtilization() float64 { return monitor.health.report.load.Utilization }
 
 // ListPeers returns the watched nodes in ID order.
 func (monitor *Monitor) ListPeers() []identity.NodeID {
@@ -46,36 +71,39 @@ func (monitor *Monitor) ListPeers() []identity.NodeID {
 	return nodes
 }
 
-// sampleLoad follows a tick of length elapsed.
-func (monitor *Monitor) sampleLoad(elapsed time.Duration) {
-	health, report := &monitor.health, &monitor.health.report
-	report.load = monitor.getOwnLoad()
-	if getCPUTime := monitor.options.GetCPUTime; getCPUTime != nil {
-		previousTime := health.cpuTime
-		health.cpuTime = getCPUTime()
-		report.usedCores += (float64(health.cpuTime-previousTime)/float64(elapsed) - report.usedCores) * min(1, elapsed.Seconds())
+// takeSample measures the time since the last tick. stall is the present tick's delay.
+func (monitor *Monitor) takeSample(stall time.Duration) Sample {
+	health, options, now := &monitor.health, &monitor.options, monitor.options.Loop.GetMonotonicTime()
+	sample := Sample{Duration: max(now-health.sampleTime, time.Millisecond), LoopDelay: stall}
+	health.sampleTime = now
+	measureShare := func(total *time.Duration, getTotal func() time.Duration) float64 {
+		previous := *total
+		if getTotal != nil {
+			*total = getTotal()
+		}
+		return float64(*total-previous) / float64(sample.Duration)
 	}
-	isCatchingUp := report.load.LeaderCount == 0 && report.shedShare == 0
-	if report.usedCores >= busyCores && (isCatchingUp || monitor.hasExcessLoad()) {
+	usedCores := measureShare(&health.cpuTime, options.GetCPUTime)
+	health.report.usedCores += (usedCores - health.report.usedCores) * min(1, sample.Duration.Seconds())
+	sample.Utilization = min(1, measureShare(&health.busyTime, options.GetBusyTime))
+	// A queue's delay grows with 1 / (1 - utilization). A loop also counts as busy while its process is stopped, but uses no CPU then.
+	workShare := min(sample.Utilization, usedCores)
+	sample.LoopDelay = time.Duration(float64(stall) * (1 - workShare))
+	if min(monitor.GetUtilization(), health.report.usedCores) >= busyUtilization {
 		health.busyEndTime = monitor.getUptime() + estimatorWindow
 	}
+	if options.GetStolenShare != nil {
+		sample.StolenShare = options.GetStolenShare()
+	}
+	return sample
 }
 
-// hasExcessLoad reports whether the node has more than its part of both the requests and the CPU usage. Peers that are
-// down or lead nothing have a part too, so this holds for a node that has inherited leaderships, unless many peers have as well.
-func (monitor *Monitor) hasExcessLoad() bool {
-	own := &monitor.health.report
-	total, totalCores, comparableCount := own.load, own.usedCores, 0
-	for _, state := range monitor.sortedPeers {
-		total.Capacity += state.report.load.Capacity
-		if state.isLive {
-			total.RequestRate += state.report.load.RequestRate
-			totalCores += state.report.usedCores
-			if load := state.report.load; load.RequestRate*own.load.Capacity > comparableRateFactor*own.load.RequestRate*load.Capacity {
-				comparableCount++
-			}
-		}
-	}
-	return comparableCount < comparablePeerCount && own.load.RequestRate*total.Capacity > total.RequestRate*own.load.Capacity &&
-		own.usedCores*total.Capacity > excessUsageFactor*totalCores*own.load.Capacity
+// estimateComparableDelay returns the sustained delay that the loop would have if it were no busier than the median peer's.
+func (monitor *Monitor) estimateComparableDelay() time.Duration {
+	const maxWorkShare = 0.8 // Above it, small differences in load make large ones in delay.
+	idleTime := monitor.findMedian(time.Second, func(state *peer) (time.Duration, bool) {
+		workShare := min(max(state.report.load.Utilization, 0), state.report.usedCores, maxWorkShare)
+		return time.Duration((1 - workShare) * float64(time.Second)), state.isLive
+	})
+	return min(monitor.health.loop.sustained, time.Duration(float64(monitor.health.unexplainedLoop.sustained)/idleTime.Seconds()))
 }

@@ -50,6 +50,10 @@ type Options struct {
 	GetSyncDelay func() time.Duration
 	// GetCPUTime returns the CPU time that the process has used. It may be nil.
 	GetCPUTime func() time.Duration
+	// GetBusyTime returns the time for which the loop has run callbacks. It may be nil.
+	GetBusyTime func() time.Duration
+	// GetStolenShare returns the recent share of the machine's time that its host has taken. It may be nil.
+	GetStolenShare func() float64
 	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
 	HasReplicas func() bool
 	// Logger may be nil.
@@ -74,8 +78,11 @@ type Stats struct {
 	// ClockOffset is the local wall time minus the median.
 	ClockOffset  time.Duration
 	Restrictions Restriction
-	// LeaderShare is the result of GetLeaderShare.
-	LeaderShare float64
+	// ShouldLead is the result of ShouldLead.
+	ShouldLead bool
+	// IsPrimary is set while the node claims its cell's leaderships. Utilization and Slowness are those of its LeaderReport.
+	IsPrimary             bool
+	Utilization, Slowness float64
 }
 
 // peer is the state of one watched node. Its times are active times unless noted.
@@ -130,6 +137,7 @@ type Monitor struct {
 	durations    []time.Duration
 	links        links
 	getOwnLoad   func() Load
+	onSample     func(Sample)
 }
 
 // New starts a monitor and registers it on transport.ChannelLiveness.
@@ -138,7 +146,7 @@ func New(options Options) *Monitor {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}, stats: Stats{Timeout: Timeout}}
-	monitor.getOwnLoad = func() Load { return Load{} }
+	monitor.getOwnLoad, monitor.onSample = func() Load { return Load{} }, func(Sample) {}
 	monitor.startTime = options.Loop.GetMonotonicTime()
 	options.Transport.Register(transport.ChannelLiveness, monitor.receiveHeartbeat)
 	options.Transport.SubscribeDisconnect(monitor.handleDisconnect)
@@ -242,7 +250,9 @@ func (stats Stats) IsIsolated() bool {
 func (monitor *Monitor) GetStats() Stats {
 	stats := monitor.stats
 	stats.WatchedCount, stats.Restrictions = len(monitor.peers), monitor.restrictions
-	stats.LeaderShare = monitor.GetLeaderShare(monitor.options.NodeID)
+	load := &monitor.health.report.load
+	stats.ShouldLead, stats.IsPrimary = monitor.ShouldLead(monitor.options.NodeID), load.Claim > 0
+	stats.Utilization, stats.Slowness = load.Utilization, load.Slowness
 	for _, state := range monitor.sortedPeers {
 		if state.isLive {
 			stats.LiveCount++
@@ -281,7 +291,8 @@ func (monitor *Monitor) runTick() {
 		monitor.hasTicked, stall = true, 0
 		monitor.startTime = now
 	}
-	restrictions := monitor.restrictions&(RestrictionDraining|RestrictionNoRepository) | monitor.updateHealth(stall)
+	sample := monitor.takeSample(stall)
+	restrictions := monitor.restrictions&(RestrictionDraining|RestrictionNoRepository) | monitor.updateHealth(stall, sample)
 	monitor.expirePeers()
 	monitor.publishDelays()
 	monitor.updateLinks()
@@ -290,6 +301,8 @@ func (monitor *Monitor) runTick() {
 		restrictions |= RestrictionClockOffset
 	}
 	monitor.setRestrictions(restrictions)
+	monitor.onSample(sample)
+	monitor.health.report.load = monitor.getOwnLoad()
 	monitor.sendHeartbeats()
 }
 
@@ -432,7 +445,7 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	bootID := monitor.options.Transport.GetBootID(from)
 	hasRestarted := state.bootID != 0 && state.bootID != bootID
 	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
-	hasEligibilityChanged := state.restrictions != message.restrictions || state.report.isSlow() != message.report.isSlow()
+	hasEligibilityChanged := state.restrictions != message.restrictions || state.report.isSlow != message.report.isSlow
 	if hasRestarted {
 		state.isStarting, state.isStartPlanned = true, state.isStartPlanned || state.restrictions&RestrictionDraining != 0
 	}

@@ -32,6 +32,7 @@ func startNode(world *simenv.World, id identity.NodeID, watchedCount int) *testN
 	node.Monitor = New(Options{
 		NodeID: id, Loop: node.process, Transport: node.process.NewTransport(id, "", clock), Clock: clock,
 		GetCPUTime:   node.process.GetCPUTime,
+		GetBusyTime:  node.process.GetBusyTime,
 		GetSyncDelay: func() time.Duration { return node.syncDelay },
 	})
 	node.Subscribe(func(peer identity.NodeID, event Event) { node.events = append(node.events, peerEvent{peer, event}) })
@@ -144,12 +145,12 @@ func TestTimeoutGrowsOnlyWhileThreeNodesStall(t *testing.T) {
 		}
 		stallNode(1)
 		require.True(t, stallNode(2))
-		require.Zero(t, nodes[5].GetLeaderShare(2))
+		require.False(t, nodes[5].ShouldLead(2))
 		require.True(t, stallNode(3))
 		require.False(t, stallNode(2))
 		require.Equal(t, Timeout, nodes[5].GetStats().Timeout, "a node that does not stall")
 		world.RunFor(3 * Probation)
-		require.Equal(t, 1.0, nodes[5].GetLeaderShare(2))
+		require.True(t, nodes[5].ShouldLead(2))
 		require.True(t, stallNode(2))
 	})
 }
@@ -207,7 +208,7 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 	f.Add(heartbeat{isPeriodic: true, restrictions: 3, wallTime: 4, sendTime: 5, echoTime: 6, holdDelay: -1, silence: 7}.appendEncoded(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, isValid := decodeHeartbeat(payload); isValid {
-			require.Equal(t, payload[1:heartbeatBytes], message.appendEncoded(nil)[1:])
+			require.Equal(t, payload[1:heartbeatBytes], message.appendEncoded(nil)[1:heartbeatBytes])
 		}
 	})
 }

@@ -36,34 +36,18 @@ func drawStolenShares(world *simenv.World, count int) (shares []float64) {
 	return shares
 }
 
-// balanceLoads divides a constant request rate among nodes in proportion to their leader shares.
-func balanceLoads(nodes []*testNode) {
-	for _, node := range nodes {
-		node.SetLoadSource(func() Load {
-			totalShare := 0.0
-			for _, peer := range nodes {
-				totalShare += peer.GetLeaderShare(peer.GetNodeID())
-			}
-			fraction := node.GetLeaderShare(node.GetNodeID()) / totalShare
-			return Load{LeaderCount: 1000 * fraction, RequestRate: 50_000 * fraction, Capacity: 4}
-		})
-	}
-}
-
-func TestStarvedNodeWithAnOrdinaryLoadLosesItsShare(t *testing.T) {
+func TestStarvedNodeWithAnOrdinaryLoadIsSlow(t *testing.T) {
 	runSeeds(t, 12, func(t *testing.T, world *simenv.World, nodes []*testNode) {
-		balanceLoads(nodes[1:])
-		nodes[2].SetDraining(true) // Every other node now has more than a twelfth of the requests.
 		for _, node := range nodes[2:] {
 			stealCPU(world, node, func() float64 { return 0.06 })
 		}
 		stealCPU(world, nodes[1], func() float64 { return 0.59 })
 		world.RunFor(10 * time.Second)
-		require.Zero(t, nodes[3].GetLeaderShare(1))
+		require.True(t, nodes[3].IsSlow(1))
 	})
 }
 
-func TestSharesAvoidTheWorstOfNoisyHosts(t *testing.T) {
+func TestWorstOfNoisyHostsAreSlow(t *testing.T) {
 	const seedCount, nodeCount, warmUpSeconds, measuredSeconds = 3, 18, 30, 120
 	var variation, totalShare, stolenShare, starvedShare float64
 	for seed := range uint64(seedCount) {
@@ -79,12 +63,14 @@ func TestSharesAvoidTheWorstOfNoisyHosts(t *testing.T) {
 			nodes[index] = startNode(world, identity.NodeID(index+1), nodeCount)
 			stealCPU(world, nodes[index], func() float64 { return stolenShares[index][second] })
 		}
-		balanceLoads(nodes[:])
 		var previousShares [nodeCount]float64
 		for ; second < warmUpSeconds+measuredSeconds; second++ {
 			world.RunFor(time.Second)
 			for index, node := range nodes {
-				share := node.GetLeaderShare(node.GetNodeID())
+				share := 0.0
+				if node.ShouldLead(node.GetNodeID()) {
+					share = 1
+				}
 				if second >= warmUpSeconds {
 					variation += math.Abs(share - previousShares[index])
 					totalShare, stolenShare = totalShare+share, stolenShare+share*stolenShares[index][second]

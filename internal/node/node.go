@@ -75,8 +75,9 @@ type Config struct {
 	Witness   raftlog.Witness
 	Random    *rand.Rand
 	Logger    *slog.Logger
-	// GetCPUTime returns the CPU time that the process has used. It may be nil.
-	GetCPUTime func() time.Duration
+	// These are described in liveness.Options.
+	GetCPUTime, GetBusyTime func() time.Duration
+	GetStolenShare          func() float64
 	// OnFailure runs on the loop after an error that the node must not survive, such as a failed fsync.
 	OnFailure func(error)
 }
@@ -115,8 +116,8 @@ func Start(config Config) (*Node, error) {
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.Disk.GetSyncDelay() },
-		GetCPUTime:   config.GetCPUTime,
-		HasReplicas:  func() bool { return node.Store.HasReplicas() },
+		GetCPUTime:   config.GetCPUTime, GetBusyTime: config.GetBusyTime, GetStolenShare: config.GetStolenShare,
+		HasReplicas: func() bool { return node.Store.HasReplicas() },
 
 		ReplicationFactor: config.Identity.ReplicationFactor,
 	})

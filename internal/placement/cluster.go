@@ -69,6 +69,9 @@ func (copyset Copyset) getKey() (key copysetKey) {
 // Contains reports whether node is a member.
 func (copyset Copyset) Contains(node identity.NodeID) bool { return slices.Contains(copyset, node) }
 
+// ContainsAll reports whether every node of other is a member.
+func (copyset Copyset) ContainsAll(other Copyset) bool { return other.countMissing(copyset) == 0 }
+
 // Replace returns a copy that lacks removed and has added. Either may be zero.
 func (copyset Copyset) Replace(removed, added identity.NodeID) Copyset {
 	result := make(Copyset, 0, len(copyset)+1)

@@ -22,13 +22,27 @@ func (cluster *modelCluster) countReplicas() map[identity.NodeID]int {
 	return counts
 }
 
+// placeLeaders gives each shard to the primary of the cell that it contains. The cell of lostID is spread over its other nodes.
+func (cluster *modelCluster) placeLeaders(lostID identity.NodeID) {
+	cells := cluster.layout.IndexCells()
+	for index, shard := range cluster.shards {
+		voters := GetVoters(shard.Descriptor)
+		position := slices.IndexFunc(voters, func(id identity.NodeID) bool { return voters.ContainsAll(cells[id]) })
+		leader := voters[max(position, 0)]
+		if cell := cells[leader]; position >= 0 && cell.Contains(lostID) {
+			leader = cell.Replace(lostID, 0)[index%(len(cell)-1)]
+		}
+		cluster.shards[index].Leader = leader
+	}
+}
+
 func TestRepairIsSpreadAndCopiesLittle(t *testing.T) {
 	t.Parallel()
 	for _, hasReplacement := range []bool{false, true} {
 		for _, nodeCount := range []int{20, 31, 120} {
 			cluster := newLoadedCluster(t, nodeCount, 36*nodeCount)
-			balanceLeaders(t, cluster)
 			const lostID = 8
+			cluster.placeLeaders(lostID)
 			before := cluster.countReplicas()
 			lost := &cluster.nodes[lostID-1]
 			lost.IsLive, lost.IsLeaving = false, true

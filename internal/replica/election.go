@@ -96,7 +96,7 @@ func (elector *elector) getStallAllowance() time.Duration {
 func (elector *elector) getCampaignDelay() time.Duration {
 	replica := elector.replica
 	rank := elector.rank
-	if replica.lag.isLagging() || replica.host.Liveness.GetLeaderShare(replica.host.Node) == 0 {
+	if replica.lag.isLagging() || !replica.host.Liveness.ShouldLead(replica.host.Node) {
 		rank += ineligibleRank
 	}
 	return election.ComputeDelay(rank, replica.host.Liveness.GetRoundTrip())

@@ -30,6 +30,8 @@ type Status struct {
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
 	// Lag is how long the replica takes to apply a committed entry. It is zero below LagThreshold.
 	Lag time.Duration
+	// LeaderCommitIndex is the highest commit index that a leader has stated. It may be beyond the log.
+	LeaderCommitIndex uint64
 	// Followers is set on a leader.
 	Followers []FollowerStatus
 }
@@ -54,6 +56,7 @@ func (replica *Replica) GetStatus() Status {
 		WaitReason:        replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
 		HasLostData: replica.rejoin.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(), RecoveryOrder: replica.compareWithRecovery(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
+		LeaderCommitIndex: replica.lag.leaderCommitIndex,
 	}
 	if replica.lag.isLagging() {
 		status.Lag = replica.lag.lag

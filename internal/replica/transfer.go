@@ -77,7 +77,7 @@ func (leadership *leadership) needsDrainingSuccessor(node identity.NodeID) bool 
 // isBetterSuccessor puts the followers that lag, are slow or keep failing last.
 func (leadership *leadership) isBetterSuccessor(left, right *follower) bool {
 	isEligibleSuccessor := func(follower *follower) bool {
-		return !follower.isLagging && leadership.replica.host.Liveness.GetLeaderShare(follower.ID.GetNode()) > 0
+		return !follower.isLagging && leadership.replica.host.Liveness.ShouldLead(follower.ID.GetNode())
 	}
 	if isEligibleSuccessor(left) != isEligibleSuccessor(right) {
 		return isEligibleSuccessor(left)

@@ -60,7 +60,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
 	status := sample.status
 	emitGauge("ready", "1 if /readyz succeeds.", metrics.ConvertBool(status.IsReady))
-	emitGauge("leader_share", "The fraction of its capacity with which the node leads.", sample.liveness.LeaderShare)
+	emitGauge("leader_share", "0 while the node cannot lead or is slower than its peers, and otherwise 1.", metrics.ConvertBool(sample.liveness.ShouldLead))
 	emitGauge("can_lead", "0 while the node drains, is degraded, has a wrong clock or lacks the backup repository.", metrics.ConvertBool(status.LeadRestriction == ""))
 	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms or a table operation over 2 s, and three times as long as on its peers.",
 		metrics.ConvertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))

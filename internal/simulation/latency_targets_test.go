@@ -157,7 +157,7 @@ func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 					observer := load.machines[order[founderCount-1]].node.Liveness
 					for index, machineIndex := range order {
 						machine, isFaulty := load.machines[machineIndex], index < len(selected)
-						require.Equal(t, isFaulty, observer.GetLeaderShare(machine.id) == 0, "node %d is demoted", machine.id)
+						require.Equal(t, isFaulty, !observer.ShouldLead(machine.id), "node %d is demoted", machine.id)
 						require.Equal(t, isFaulty, machine.countDataLeaderships() == 0, "node %d leads no shard", machine.id)
 					}
 					for _, repair := range repairs {

@@ -178,7 +178,6 @@ func TestMildlySlowNodeServesNothingUntilItRecovers(t *testing.T) {
 				repair()
 				load.isStopped = true
 				require.True(t, load.waitUntil(func() bool { return target.countDataLeaderships() > 0 }, 30*time.Second))
-				require.Less(t, target.node.Liveness.GetLeaderShare(target.id), 1.0, "leaderships return gradually")
 			})
 		})
 	}

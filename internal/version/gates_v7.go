@@ -2,7 +2,7 @@ package version
 
 // The gates of release 0.14.0. A node of 0.13.0 understands none of their behaviors.
 const (
-	// LeaderPlacement lets nodes exchange the latency and utilization by which they choose the shards' leaders.
+	// LeaderPlacement lets one node of a cell claim all of its leaderships.
 	LeaderPlacement Gate = 7
 	// BatchedCrossShardSteps logs the steps of cross-shard writes within a shard's ordinary batches.
 	BatchedCrossShardSteps Gate = 7

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/placement/leadership"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/version"
@@ -32,15 +33,19 @@ type Balancer struct {
 	meter   *Meter
 	stats   Stats
 
+	controller leadership.Controller
+	// view has the cells of layout.
+	view        leadership.View
+	layout      placement.Layout
+	generations generationLog
+
 	clusterLoad *directorypb.ClusterLoad
 	// splitting holds the shards with a split in progress.
 	splitting map[identity.ShardID]bool
 	// nextSizeSplitTimes delays the next attempt on a shard that was, or could not be, split by size.
 	nextSizeSplitTimes map[identity.ShardID]time.Duration
 	// hotRuns and stuckRuns count consecutive runs with each reason to split by load.
-	hotRuns, stuckRuns int
-	// unevenRuns counts the consecutive runs that found a peer for a transfer.
-	unevenRuns          int
+	hotRuns, stuckRuns  int
 	remainingPromptRuns int
 	// These count the calls in progress.
 	offerCount, evacuationCount int
@@ -54,7 +59,12 @@ func New(options Options, meter *Meter) *Balancer {
 		options: options, meter: meter,
 		splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{},
 	}
+	balancer.view = leadership.View{NodeID: options.NodeID, GetNode: balancer.getNode}
 	options.Liveness.SetLoadSource(balancer.getLoad)
+	options.Liveness.SetSampleCallback(func(sample liveness.Sample) {
+		balancer.controller.AddSample(sample)
+		balancer.updateController()
+	})
 	options.Liveness.Subscribe(func(identity.NodeID, liveness.Event) { balancer.startPromptRuns() })
 	return balancer
 }
@@ -80,10 +90,10 @@ func (balancer *Balancer) Run(leaders []store.ReplicaInfo) {
 	if balancer.options.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
 		return
 	}
-	transfers := balancer.planTransfers(shards)
+	transfers := balancer.planTransfers(shards, false)
 	balancer.offerTransfers(transfers, func() {})
 	shards = slices.DeleteFunc(shards, func(replica store.ReplicaInfo) bool {
-		return slices.ContainsFunc(transfers, func(transfer placement.Transfer) bool { return transfer.ShardID == replica.Descriptor.GetShardID() })
+		return slices.ContainsFunc(transfers, func(transfer leadership.Transfer) bool { return transfer.ShardID == replica.Descriptor.GetShardID() })
 	})
 	balancer.splitByLoad(shards, len(transfers) > 0 || balancer.expectsTransfers(shards))
 }

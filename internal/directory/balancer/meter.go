@@ -106,7 +106,7 @@ func (meter *Meter) Measure(replicas []store.ReplicaInfo) {
 		usage := previous[shardID]
 		if usage == nil {
 			usage = &shardUsage{}
-		} else if usage.sampleCount == 0 && now-usage.measuredTime < promptRunInterval { // The sample would be too short.
+		} else if !usage.isExpected && now-usage.measuredTime < promptRunInterval { // The sample would be too short.
 			meter.put(shardID, usage)
 			continue
 		} else if elapsed := now - usage.measuredTime; !usage.isExpected && elapsed > 0 && replica.WeightedRequestCount >= usage.requestCount {
@@ -173,10 +173,10 @@ func (meter *Meter) recordSplit(parentID identity.ShardID, requestCount uint64, 
 	if parent == nil {
 		return
 	}
-	share := parent.requestRate / float64(len(childIDs)+1)
-	meter.put(parentID, &shardUsage{requestRate: share, requestCount: requestCount, measuredTime: meter.clock.GetMonotonicTime()})
+	share, now := parent.requestRate/float64(len(childIDs)+1), meter.clock.GetMonotonicTime()
+	meter.put(parentID, &shardUsage{requestRate: share, requestCount: requestCount, measuredTime: now})
 	for _, childID := range childIDs {
-		meter.put(childID, &shardUsage{requestRate: share, measuredTime: meter.clock.GetMonotonicTime()})
+		meter.put(childID, &shardUsage{requestRate: share, measuredTime: now})
 	}
 }
 

@@ -51,8 +51,8 @@ type Process struct {
 	cycleTime  time.Duration
 	isInCycle  bool
 	// busyEndTime is the world time until which the core has work.
-	cpuTime, busyEndTime time.Duration
-	hasWaitedForCore     bool
+	cpuTime, busyTime, busyEndTime time.Duration
+	hasWaitedForCore               bool
 	// batchInterval is zero unless the loop batches as under load. nextBatchTime is a world time.
 	batchInterval, nextBatchTime time.Duration
 
@@ -143,6 +143,7 @@ func (process *Process) AddCPUTime(duration time.Duration) { process.cpuTime += 
 // DelayCPU postpones the work of ConsumeCPU by duration, during which the core runs another program.
 func (process *Process) DelayCPU(duration time.Duration) {
 	process.busyEndTime = max(process.busyEndTime, process.world.now) + duration
+	process.busyTime += duration
 }
 
 // IsBusy reports whether ConsumeCPU or DelayCPU still occupies the core.
@@ -151,6 +152,11 @@ func (process *Process) IsBusy() bool { return process.world.now < process.busyE
 // GetCPUTime returns the durations passed to ConsumeCPU, less the backlog.
 func (process *Process) GetCPUTime() time.Duration {
 	return process.cpuTime - max(0, process.busyEndTime-process.world.now)
+}
+
+// GetBusyTime returns the durations passed to ConsumeCPU and DelayCPU, less the backlog.
+func (process *Process) GetBusyTime() time.Duration {
+	return process.busyTime - max(0, process.busyEndTime-process.world.now)
 }
 
 // SetBatchInterval makes env.PhaseBatch run once per interval, as in a loaded node. Zero runs it in every cycle.
