@@ -61,3 +61,12 @@ An idle node with 375 replicas used 5% of a core, nearly all in wake-ups for hea
 and heartbeats aligned to the wall clock gave 2.2%. A longer heartbeat interval gained little (125 ms:
 2.0%; 250 ms: 1.8%), and was dropped. Idle followers' checks of their leaders were the next source of
 wake-ups; with one a minute in place of three, `fleet` measured 1.7%.
+
+## Catching up from a short lag
+
+9,000 feeds of single channels that resumed from 5 s ago took longer than from 30 s ago. Each of their polls ran alone in a lane, and sorted up to 16,384 recent changes
+of its whole shard to return a few. A longer lag exceeded that count, and sought its span instead.
+
+A poll in a lane now always seeks. The write buffer's index has timestamp bounds, so that also skips the old rows of a wide span. The polls of a round still share the sorted list.
+On a busy machine, the p99 of the time until a feed was current fell from 10.3 to 2.1 s, and that of the events' delay from 8.1 to 1.1 s (one run each).
+Batching a lane's polls by shard was not built: it would still sort once per batch and shard.

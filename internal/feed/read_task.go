@@ -38,7 +38,7 @@ func (task *readTask) readPolls() {
 			if cursor := &poll.cursors[index]; !cursor.isRefused {
 				reader := task.readers[cursor.machine]
 				if reader == nil {
-					reader = cursor.machine.OpenChangeReader()
+					reader = task.openReader(cursor.machine)
 					task.readers[cursor.machine] = reader
 					defer reader.Close()
 				}
@@ -49,6 +49,14 @@ func (task *readTask) readPolls() {
 		task.remainingBytes -= len(task.encoder.encoded)
 		poll.isComplete = poll.isComplete || poll.response.IsBehind || len(task.encoder.encoded) > 0
 	}
+}
+
+// openReader shares a sorted list among the polls of a round. A task that may block has one poll, which would not repay the sort.
+func (task *readTask) openReader(machine *shard.Machine) *shard.ChangeReader {
+	if task.mayBlock {
+		return machine.OpenSeekingChangeReader()
+	}
+	return machine.OpenChangeReader()
 }
 
 func (task *readTask) handleError(poll *poll, cursor *polledCursor, err error) {

@@ -63,6 +63,12 @@ func (machine *Machine) OpenChangeReader() *ChangeReader {
 	return &ChangeReader{State: machine.GetState(), machine: machine}
 }
 
+// OpenSeekingChangeReader is OpenChangeReader for a few reads that may block. Each seeks its span, instead of sorting the
+// recent changes of the whole shard, so its cost follows the changes that it returns.
+func (machine *Machine) OpenSeekingChangeReader() *ChangeReader {
+	return &ChangeReader{State: machine.GetState(), machine: machine, blockingAfter: hlc.MaxTimestamp}
+}
+
 // OpenAppliedChangeReader is OpenChangeReader for windows that may contain unresolved keys. The changes of those keys may be incomplete.
 func (machine *Machine) OpenAppliedChangeReader() *ChangeReader {
 	withoutParts := *machine.GetState()
