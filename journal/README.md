@@ -135,6 +135,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 ## Clients
 
+- [Keeping Python and TypeScript clients spread over the nodes](endpoint-spread.md)
 - [The client's batching, failover and memory](client.md)
 - [Clients follow a cluster's successor](client-successors.md)
 - [From the socket to the engine](client-stream.md)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tidemark import Client
+from tidemark._connection import Connection
 
 
 @dataclass
@@ -20,6 +21,10 @@ class Cluster:
 
 def run_command(*arguments: str | Path) -> str:
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True, timeout=600, cwd=Path(__file__).parents[3]).stdout
+
+
+def prefer_first_endpoint(connection: Connection) -> None:
+    connection._preference.home_index = connection._preference.index = 0
 
 
 @contextmanager

@@ -10,7 +10,7 @@ from typing import Any
 
 import grpc
 import pytest
-from conftest import Cluster, run_command, start_cluster
+from conftest import Cluster, prefer_first_endpoint, run_command, start_cluster
 
 import tidemark
 from tidemark import Batch, Client, Span, tuples
@@ -165,9 +165,9 @@ def test_calls_fail_over_from_the_preferred_endpoint(binary: Path, tmp_path: Pat
         client.put(b"a/1", b"")
         os.kill(cluster.process_ids[0], fault)
         try:
-            client._connection._preferred_index = 0
+            prefer_first_endpoint(client._connection)
             client.delete_range(Span.from_prefix(b"a/"))
-            client._connection._preferred_index = 0
+            prefer_first_endpoint(client._connection)
             client.put(b"a/2", b"")
             assert [row.key for row in client.scan(Span.from_prefix(b"a/"))] == [b"a/2"]
         finally:
@@ -180,7 +180,7 @@ def test_other_cluster_serves_no_call(binary: Path, tmp_path: Path, cluster: Clu
         with pytest.raises(tidemark.InvalidArgumentError, match="several clusters"):
             Client(other.addresses + cluster.addresses)
         with Client(other.addresses + cluster.addresses, cluster_id=client.cluster_id) as mixed:
-            mixed._connection._preferred_index = 0
+            prefer_first_endpoint(mixed._connection)
             mixed.put(b"bound", b"")
         assert client.get(b"bound") is not None
         assert other_client.get(b"bound") is None

@@ -17,7 +17,7 @@ from unittest.mock import Mock
 
 import grpc
 import pytest
-from conftest import Cluster, run_command
+from conftest import Cluster, prefer_first_endpoint, run_command
 
 import tidemark
 from tidemark import Batch, Client, Span, tuples
@@ -219,7 +219,7 @@ def test_cutoff_is_requested_again_while_another_endpoint_is_silent() -> None:
         return b""
 
     with serve_calls(fail_once) as failing, serve_calls(stay_silent) as silent, Client([failing, silent], cutoff_timeout=20) as client:
-        client._connection._preferred_index = 0
+        prefer_first_endpoint(client._connection)
         try:
             assert client.get_timestamp(Span.from_prefix(b"a/")) == 1
         finally:
@@ -347,7 +347,7 @@ def simulate_get(
             return self.pop(0)
 
     with serve_calls(lambda *_: b"") as address, Client([address] * len(durations), timeout=timeout) as client:
-        client._connection._preferred_index = 0
+        prefer_first_endpoint(client._connection)
         for index, endpoint in enumerate(client._connection._endpoints):
             monkeypatch.setattr(endpoint, "get_method", partial(SimulatedMethod, index))
         monkeypatch.setattr("tidemark._connection.queue", SimpleNamespace(SimpleQueue=SimulatedQueue, Empty=TimeoutError))
@@ -377,3 +377,25 @@ def test_expired_change_of_seals_takes_the_required_id_timestamp_only_if_no_atte
     with pytest.raises(tidemark.OutcomeUnknownError) if loses_first_answer else nullcontext():
         client.remove_all_seals(Span.from_prefix(b"a/"))
     assert [timestamp == required for timestamp in id_timestamps] == [False, not loses_first_answer]
+
+
+def test_client_returns_to_its_first_endpoint_after_a_restart(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tidemark._preference.PROBE_INTERVAL_SECONDS", 0.01)
+    receivers: list[str] = []
+
+    def record_call(name: str, *_: Any) -> bytes:
+        receivers.append(name)
+        return b""
+
+    with serve_calls(partial(record_call, "other")) as other_address:
+        with serve_calls(partial(record_call, "first")) as first_address:
+            client = Client([first_address, other_address])
+            prefer_first_endpoint(client._connection)
+        with client:
+            client.get(b"key")
+            assert receivers == ["other"]
+            with serve_calls(partial(record_call, "first"), address=first_address):
+                deadline = time.monotonic() + 60
+                while receivers[-1] != "first":
+                    assert time.monotonic() < deadline
+                    client.get(b"key")

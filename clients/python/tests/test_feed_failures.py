@@ -9,6 +9,7 @@ from itertools import islice
 
 import grpc
 import pytest
+from conftest import prefer_first_endpoint
 
 import tidemark
 from tidemark import ResolvedEvent
@@ -60,9 +61,10 @@ def test_feed_leaves_a_node_that_other_calls_prefer(connect: Connect) -> None:
         yield b""
 
     connection = connect(refuse_feed, resolve_timestamp)
-    connection._preferred_index, events = 0, []
+    prefer_first_endpoint(connection)
+    events = []
     for response in islice(read_events(connection, feed_pb2.WatchRequest(), 60, connection.binding), 4):
-        connection._preferred_index = 0  # As after another thread's get.
+        prefer_first_endpoint(connection)  # As after another thread's get.
         events += response
     assert events == [ResolvedEvent(TIMESTAMP, CLUSTER_ID)]
 

@@ -21,7 +21,7 @@ from tidemark.proto import kv_pb2
 def open_stream(client: Client) -> Endpoint:
     """Return the client's endpoint once it has an idle stream."""
     deadline = time.monotonic() + 120
-    while not (endpoint := client._connection._endpoints[client._connection._preferred_index]).streams._idle_streams:
+    while not (endpoint := client._connection._endpoints[client._connection._preference.index]).streams._idle_streams:
         assert time.monotonic() < deadline
         client.get(b"stream")
     return endpoint

@@ -12,7 +12,7 @@ from typing import Any
 
 import grpc
 import pytest
-from conftest import run_command, start_cluster
+from conftest import prefer_first_endpoint, run_command, start_cluster
 
 import tidemark
 from tidemark import Client, Span
@@ -132,7 +132,8 @@ def test_request_for_a_cutoff_finds_the_successor(nodes: list[Node]) -> None:
 def test_client_ignores_a_predecessor_and_an_unrelated_cluster(nodes: list[Node], other: tuple[int, ...]) -> None:
     set_ancestry(nodes, 7, 8)
     with connect_client(nodes) as client:
-        nodes[0].ancestry, client._connection._preferred_index = other, 0
+        nodes[0].ancestry = other
+        prefer_first_endpoint(client._connection)
         client.put(b"a/1", b"")
         assert (client.cluster_id, nodes[0].calls) == (8, [])
 
@@ -149,7 +150,8 @@ def test_new_client_prefers_the_successor(nodes: list[Node], index: int, options
 def test_client_stops_at_two_successors(nodes: list[Node], first_ancestry: tuple[int, ...]) -> None:
     set_ancestry(nodes, *first_ancestry)
     with connect_client(nodes) as client:
-        nodes[0].ancestry, nodes[1].ancestry, client._connection._preferred_index = (7, 9), (7, 8), 0
+        nodes[0].ancestry, nodes[1].ancestry = (7, 9), (7, 8)
+        prefer_first_endpoint(client._connection)
         for _ in range(2):
             with pytest.raises(tidemark.TwoSuccessorsError, match="two successors of cluster 7"):
                 client.put(b"a/1", b"")

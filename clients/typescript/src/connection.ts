@@ -1,8 +1,7 @@
-import { randomInt } from "node:crypto";
-
 import { type Ancestry, Binding, getClusterId, selectLatest } from "./binding";
 import { CutoffBatcher } from "./cutoff-batcher";
 import { Endpoint } from "./endpoint";
+import { EndpointPreference, PROBE_INTERVAL_MS } from "./endpoint-preference";
 import { createArgumentError, hasErrorCode, TidemarkError } from "./errors";
 import { waitForFeedStarts } from "./feed-start";
 import * as kv from "./generated/api/tidemarkpb/kv";
@@ -31,12 +30,12 @@ interface HedgeOptions {
   repeats: boolean;
 }
 
-/** The channels to the endpoints of one cluster. Calls go to one endpoint until an attempt fails there. */
+/** The channels to the endpoints of one cluster. Calls go to one endpoint until an attempt fails there, and return once it answers a probe. */
 export class Connection {
   /** The binding of new calls. */
   binding: Binding;
   private readonly endpoints: Endpoint[];
-  private preferredEndpoint: Endpoint;
+  private readonly preference: EndpointPreference;
   private readonly cutoffs: CutoffBatcher;
 
   constructor(
@@ -48,7 +47,7 @@ export class Connection {
   ) {
     this.binding = new Binding([clusterId]);
     this.endpoints = addresses.map((address) => new Endpoint(address, credentials));
-    this.preferredEndpoint = this.endpoints[randomInt(addresses.length)] as Endpoint;
+    this.preference = new EndpointPreference(this.endpoints);
     this.cutoffs = new CutoffBatcher(this.hedgeCutoff.bind(this), cutoffTimeoutMs);
   }
 
@@ -73,7 +72,8 @@ export class Connection {
       for (const endpoint of this.listEndpoints()) {
         const ancestry = ancestries.get(endpoint);
         if (ancestry && (!expectedId || ancestry.includes(expectedId)) && selectLatest(ancestry, candidates).length === ancestry.length) {
-          [this.binding, this.preferredEndpoint] = [new Binding(ancestry), endpoint];
+          this.binding = new Binding(ancestry);
+          this.preference.selectEndpoint(endpoint);
           return;
         }
       }
@@ -118,7 +118,7 @@ export class Connection {
         reason = outcome.message;
       } else if (performance.now() <= deadline) {
         binding.checkCurrent();
-        this.preferredEndpoint = endpoint;
+        this.preference.selectEndpoint(endpoint);
         return outcome.timestamp;
       }
     }
@@ -150,11 +150,14 @@ export class Connection {
     if (binding.feedStarts.size > 0 && !(await waitForFeedStarts(binding.feedStarts, method.path, request, retry.getRemainingMs()))) {
       throw new TidemarkError("UNAVAILABLE", FEED_START_PENDING);
     }
+    if (this.preference.claimProbe()) {
+      void this.probeHomeEndpoint(binding);
+    }
     // A timeout does not tell a slow call from a silent endpoint. So one overdue attempt stays open beside the later ones.
     let overdue: Attempt<Response> | undefined;
     let unknownMethodCount = 0;
     try {
-      for (let endpoint = this.preferredEndpoint; ;) {
+      for (let endpoint = this.preference.endpoint; ;) {
         binding.checkCurrent();
         const attempt = endpoint.startAttempt(method, encoded, binding.clusterId);
         const timeoutMs = Math.min(ATTEMPT_MS + (encoded.length >> 10), retry.getRemainingMs());
@@ -206,7 +209,7 @@ export class Connection {
   ): AsyncGenerator<Response | Failure> {
     binding.checkCurrent();
     signal?.throwIfAborted();
-    const endpoint = this.preferredEndpoint;
+    const { endpoint } = this.preference;
     const stream = endpoint.openResponseStream(method, encodeMessage(method.requestType, request), binding.clusterId);
     signal?.addEventListener("abort", stream.cancel);
     try {
@@ -234,13 +237,28 @@ export class Connection {
 
   /** Prefers and returns the endpoint after failed. */
   private skipEndpoint(failed: Endpoint): Endpoint {
-    this.preferredEndpoint = this.endpoints[(this.endpoints.indexOf(failed) + 1) % this.endpoints.length] as Endpoint;
-    return this.preferredEndpoint;
+    this.preference.selectEndpoint(this.endpoints[(this.endpoints.indexOf(failed) + 1) % this.endpoints.length] as Endpoint);
+    return this.preference.endpoint;
+  }
+
+  /** Prefers the home endpoint again if it answers and reaches its peers. No call waits for that. */
+  private async probeHomeEndpoint(binding: Binding): Promise<void> {
+    const { homeEndpoint } = this.preference;
+    const attempt = homeEndpoint.startAttempt(
+      methods.getRoutes,
+      encodeMessage(methods.getRoutes.requestType, PROBE_REQUEST),
+      binding.clusterId,
+    );
+    const routes = await waitWithTimeout(attempt.outcome, PROBE_INTERVAL_MS);
+    attempt.cancel();
+    if (routes !== undefined && !(routes instanceof Failure) && !routes.isIsolated) {
+      this.preference.selectEndpoint(homeEndpoint);
+    }
   }
 
   /** Returns the endpoints, from the preferred one on. */
   private listEndpoints(): Endpoint[] {
-    const index = this.endpoints.indexOf(this.preferredEndpoint);
+    const index = this.endpoints.indexOf(this.preference.endpoint);
     return [...this.endpoints.slice(index), ...this.endpoints.slice(0, index)];
   }
 

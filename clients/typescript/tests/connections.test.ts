@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import net from "node:net";
 import path from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import tls from "node:tls";
 
 import { loadCredentials } from "../src";
@@ -152,5 +153,20 @@ test("a server needs the common name of a node, and the endpoint's host", async 
     const endpoint = new Endpoint(await startServer(server), { authority: certificate, key, certificate });
     endpoint.startAttempt(methods.getRoutes, Buffer.alloc(0), 0n);
     assert.equal(await hasSentData.finally(() => endpoint.close()), expected, `${name} on ${host}`);
+  }
+});
+
+test("a client returns to its first endpoint once that answers a probe", { timeout: 120_000 }, async () => {
+  const proxies = [await CallProxy.start(address), await CallProxy.start(address)];
+  const receivers: CallProxy[] = [];
+  for (const proxy of proxies) {
+    proxy.interceptMethod(methods.get, (_, forwardCall) => (receivers.push(proxy) === 1 ? injectFailure("UNAVAILABLE") : forwardCall()));
+  }
+  const client = await connectClient(proxies.map((proxy) => proxy.address));
+  await client.get(key);
+  assert.notEqual(receivers.at(-1), receivers[0]);
+  while (receivers.at(-1) !== receivers[0]) {
+    await client.get(key);
+    await setTimeout(50);
   }
 });

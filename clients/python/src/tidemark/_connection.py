@@ -2,7 +2,6 @@
 
 import os
 import queue
-import random
 import threading
 import time
 import weakref
@@ -27,6 +26,7 @@ from tidemark._errors import (
     TwoSuccessorsError,
 )
 from tidemark._feed_start import check_feed_starts
+from tidemark._preference import PROBE_INTERVAL_SECONDS, EndpointPreference
 from tidemark._retry import CLUSTER_MISMATCH, AttemptError, HoldChange, Retry, SpanChange
 from tidemark._stream import MAX_MESSAGE_BYTES
 from tidemark.proto import kv_pb2
@@ -92,7 +92,7 @@ def _receive_response(call: grpc.Call, timeout: float) -> bytes | None:
 
 
 class Connection:
-    """Sends calls to one endpoint until an attempt fails there. Thread-safe."""
+    """Sends calls to one endpoint until an attempt fails there, and returns to it once it answers a probe. Thread-safe."""
 
     def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
         self._process_id = os.getpid()
@@ -105,7 +105,7 @@ class Connection:
         self.binding, self._binding_lock = Binding((cluster_id,)), threading.Lock()
         self._addresses = list(addresses)
         self._endpoints = [Endpoint(address, credentials) for address in addresses]
-        self._preferred_index = random.randrange(len(addresses))
+        self._preference = EndpointPreference(len(addresses))
         self._is_closed = False
         _open_connections.add(self)
 
@@ -137,7 +137,8 @@ class Connection:
                 raise InvalidArgumentError(f"the endpoints name several clusters: {addresses_by_cluster}")
             for index, ancestry in ancestries.items():
                 if select_latest((expected_id or ancestry[0],), ancestries.values()) == ancestry:
-                    self.binding, self._preferred_index = Binding(ancestry), index
+                    self.binding, home_index = Binding(ancestry), self._preference.home_index
+                    self._preference.select_endpoint(home_index if ancestries.get(home_index) == ancestry else index)
                     return
                 if not failure.is_final:
                     failure = AttemptError(
@@ -172,7 +173,7 @@ class Connection:
                         raise result.to_public_error()
                     reason = str(result)
                 elif time.monotonic() <= deadline:
-                    self._preferred_index = index
+                    self._preference.select_endpoint(index)
                     return kv_pb2.GetTimestampResponse.FromString(result).timestamp
         raise CutoffTimeoutError(
             f"the default cutoff was not fixed within {timeout} s ({reason}); "
@@ -188,7 +189,10 @@ class Connection:
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         check_feed_starts(retry.feed_starts, request)
-        index, timeout_count = self._preferred_index, 0
+        if self._preference.claim_probe():
+            self._probe_home_endpoint(retry.binding)
+        index = first_index = self._preference.index
+        timeout_count = 0
         isolated_indexes: set[int] = set()
         while True:
             self.check_open()
@@ -216,7 +220,8 @@ class Connection:
             else:
                 if response is not None:
                     retry.binding.check_current()
-                    self._preferred_index = index
+                    if index != first_index:
+                        self._preference.select_endpoint(index)
                     result = response_type.FromString(response)
                     retry.binding.observe_response(result)
                     return result
@@ -237,7 +242,8 @@ class Connection:
                 request.id.timestamp, failure.is_final = failure.timestamp, False
                 encoded = request.SerializeToString()
             if not failure.is_final:
-                index = self._preferred_index = (index + 1) % len(self._endpoints)
+                index, first_index = (index + 1) % len(self._endpoints), -1
+                self._preference.select_endpoint(index)
             retry.wait_after_failure(failure)
             is_aborted = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest | SpanChange | HoldChange)
             if is_aborted or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
@@ -245,7 +251,7 @@ class Connection:
 
     def cycle_endpoints(self) -> Iterator[int]:
         """Yield the index of each endpoint in turn, from the preferred one. Other calls can prefer a node that refuses only feeds."""
-        return (index % len(self._endpoints) for index in count(self._preferred_index))
+        return (index % len(self._endpoints) for index in count(self._preference.index))
 
     def read_stream(
         self, index: int, method: str, request: Message, response_type: type[Response], *, silence_timeout: float, binding: Binding
@@ -272,6 +278,22 @@ class Connection:
         self.check_open()
         self._check_for_successor(binding, index, failure, silence_timeout)
         raise failure
+
+    def _probe_home_endpoint(self, binding: Binding) -> None:
+        """Prefer the home endpoint again if it answers and reaches its peers. No call waits for that."""
+
+        def handle_result(future: grpc.Future) -> None:
+            if future.cancelled() or future.exception() is not None:
+                endpoint.start_certificate_check()
+            elif (response := future.result()) is not None and not kv_pb2.GetRoutesResponse.FromString(response).is_isolated:
+                self._preference.select_endpoint(self._preference.home_index)
+
+        endpoint, metadata = self._endpoints[self._preference.home_index], _make_metadata(binding.cluster_id)
+        try:
+            method = endpoint.get_method("KeyValue/GetRoutes")
+            method.future(_PROBE_REQUEST.SerializeToString(), PROBE_INTERVAL_SECONDS, metadata).add_done_callback(handle_result)
+        except ValueError as error:
+            self._describe_unsent_attempt(endpoint, error)
 
     def _find_responsive_endpoint(self, retry: Retry) -> tuple[int, bool]:
         """Return the index of the first endpoint that answers a probe, and whether it is cut off from its peers.
@@ -355,7 +377,7 @@ class Connection:
         self.check_open()
         start_time = hedge_time = time.monotonic()
         encoded = request.SerializeToString()
-        first_index, endpoint_count = self._preferred_index, len(self._endpoints)
+        first_index, endpoint_count = self._preference.index, len(self._endpoints)
         indexes = [(first_index + offset) % endpoint_count for offset in range(endpoint_count)] if only_index is None else [only_index]
         # The index of each endpoint that is yet to be called, and the earliest time of that call.
         unsent = deque((index, start_time) for index in indexes)
