@@ -205,7 +205,7 @@ func (call *call) handleResponse(response *pb.Response) {
 	}
 	if failure := call.retry.ReadResponse(response); failure != nil {
 		call.client.updateRoutes(call.binding, failure.Routes)
-		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && len(failure.Routes) == 0 {
+		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && call.findRoute() == call.retry.GetRoute() {
 			call.client.monitor.needsRoutes.Store(true)
 		}
 		if failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {

@@ -51,7 +51,7 @@ type monitor struct {
 	isSweepRequested atomic.Bool
 	// isIdle is set while no call is pending, and the sweeps pause.
 	isIdle atomic.Bool
-	// needsRoutes is set when a node has no replica for a call, and names no other route.
+	// needsRoutes is set when a node has no replica for a call, and names no newer route.
 	needsRoutes atomic.Bool
 
 	// mutex guards the fields below.

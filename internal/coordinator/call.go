@@ -153,6 +153,7 @@ func (call *shardCall) makeAttempt() {
 	}
 	node, relayedLeader := call.selectNode(segment.Route)
 	if node == 0 {
+		call.job.coordinator.replaceStaleRoute(call.job.isSystem, request.Key, 0)
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}

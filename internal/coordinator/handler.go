@@ -47,6 +47,7 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 	switch {
 	case route == nil && handler.relayRequest(identity.NodeID(request.Relay.GetLeaderNodeId())):
 	case route == nil:
+		coordinator.replaceStaleRoute(request.IsSystem, request.Key, request.Generation)
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
 	case request.Request != nil:
 		handler.serveRequest()
@@ -203,11 +204,8 @@ func (handler *shardHandler) finish(response *coordinatorpb.ShardResponse) {
 		response.Routes = append(response.Routes, route)
 	}
 	if !isSameDescriptor {
-		cached := handler.coordinator.getRoutes(request.IsSystem).List(keyspan.Span{Start: request.Key, End: request.End})
-		if excess := len(cached) - maxRouteCount; excess > 0 {
-			// A forward scan needs the first route, and a reverse scan the last.
-			cached = append(cached[:maxRouteCount/2], cached[maxRouteCount/2+excess:]...)
-		}
+		// A forward scan needs the first route, and a reverse scan the last.
+		cached := handler.coordinator.getRoutes(request.IsSystem).ListEnds(keyspan.Span{Start: request.Key, End: request.End}, maxRouteCount/2)
 		response.Routes = append(response.Routes, cached...)
 	}
 	handler.respond(response)

@@ -18,3 +18,11 @@ func (job *job) probeLeader(key []byte, done func()) {
 	}
 	job.newKeyCall(key, buildProbe, func(*coordinatorpb.ShardResponse) { done() }).start()
 }
+
+// replaceStaleRoute starts a lookup of key, unless its cached route is newer than staleGeneration.
+func (coordinator *Coordinator) replaceStaleRoute(isSystem bool, key []byte, staleGeneration uint64) {
+	onStaleRoute := coordinator.options.Store.OnStaleRoute
+	if !isSystem && onStaleRoute != nil && coordinator.options.Routes.Find(key).GetShard().GetGeneration() <= staleGeneration {
+		onStaleRoute(key)
+	}
+}

@@ -72,7 +72,7 @@ type Options struct {
 // Stats counts the work of a node's agent, and of the service while the node runs it.
 type Stats struct {
 	ReportCount, FailedReportCount, ReceivedRecordCount uint64
-	ReceivedHintCount                                   uint64
+	ReceivedHintCount, RouteLookupCount                 uint64
 	SplitCount, TransferCount                           uint64
 	ServedReportCount, SentRecordCount, WriteCount      uint64
 	StartedMoveCount                                    uint64
@@ -108,6 +108,7 @@ type Directory struct {
 	cacheFile   *cacheFile
 	versionFile *versionFile
 	reporter    *reporter
+	finder      *routeFinder
 	bounds      *boundEraser
 	meter       *balancer.Meter
 	balancer    *balancer.Balancer
@@ -133,6 +134,7 @@ func Open(options Options) (*Directory, error) {
 	directory.cacheFile = &cacheFile{directory: directory}
 	directory.bounds = &boundEraser{Directory: directory}
 	directory.reporter = newReporter(directory)
+	directory.finder = &routeFinder{Directory: directory, futileRoutes: map[*pb.Route]bool{}}
 	directory.Merges = directory.newMergeService()
 	directory.balancer = balancer.New(balancer.Options{
 		Merger: directory.Merges, DisableMerges: options.Tuning.DisableMerges, BusyRequestRate: options.Tuning.BusyRequestRate,
@@ -181,6 +183,7 @@ func Open(options Options) (*Directory, error) {
 	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)
 	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
+	options.Store.OnStaleRoute = directory.LookUpRoute
 	options.Store.SetReplicaAdmission(directory.checkNewReplica)
 	options.Store.SetDescriptorLookup(func(shardID identity.ShardID) *pb.ShardDescriptor { return directory.catalog.GetShard(shardID) })
 	options.Store.Timestamps.SetNodeLister(directory.listExpectedNodes)

@@ -137,13 +137,35 @@ func (cache *Cache) GetSegments(span keyspan.Span) []Segment {
 
 // List returns the known routes of a non-empty span, in key order.
 func (cache *Cache) List(span keyspan.Span) []*pb.Route {
-	var routes []*pb.Route
-	for segment := range cache.IterateSegments(span) {
+	return listRoutes(cache.IterateSegments(span))
+}
+
+func listRoutes(segments iter.Seq[Segment]) (routes []*pb.Route) {
+	for segment := range segments {
 		if segment.Route != nil {
 			routes = append(routes, segment.Route)
 		}
 	}
 	return routes
+}
+
+// ListEnds is List for the first count and the last count segments of span.
+func (cache *Cache) ListEnds(span keyspan.Span, count int) []*pb.Route {
+	var first, last []Segment
+	for segment := range cache.IterateSegments(span) {
+		if first = append(first, segment); len(first) == count {
+			break
+		}
+	}
+	cache.segments.Descend(convertKey(cache.findLastSegment(span).Span.Start), func(_ string, segment Segment) bool {
+		isNew := len(first) == count && bytes.Compare(segment.Span.Start, first[count-1].Span.Start) > 0
+		if isNew {
+			last = append(last, segment)
+		}
+		return isNew && len(last) < count
+	})
+	slices.Reverse(last)
+	return listRoutes(slices.Values(append(first, last...)))
 }
 
 // UpdateAll calls Update for each route, and reports whether the cache changed.

@@ -86,6 +86,9 @@ func TestCacheFindsTheEdgesOfASpan(t *testing.T) {
 	span := keyspan.Span{Start: []byte("c"), End: []byte("p")}
 	require.Equal(t, routes[:2], cache.List(span))
 	require.Equal(t, routes, cache.List(keyspan.Span{}))
+	require.Equal(t, []*pb.Route{routes[0], routes[2]}, cache.ListEnds(keyspan.Span{}, 1))
+	require.Equal(t, routes, cache.ListEnds(keyspan.Span{}, 2))
+	require.Equal(t, routes[:2], cache.ListEnds(span, 3))
 	require.Equal(t, `["c", "g")`, cache.FindEdge(span, false).Span.String())
 	require.Equal(t, `["g", "p")`, cache.FindEdge(span, true).Span.String())
 	require.Equal(t, `["p", unbounded)`, cache.FindEdge(keyspan.Span{}, true).Span.String())

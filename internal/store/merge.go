@@ -75,12 +75,4 @@ func (store *Store) observeMerge(local *localShard) {
 	}
 }
 
-// addMergedRoute adds the route of key to failure if a merge has produced it. The source's nodes may have no replica of that shard.
-func (store *Store) addMergedRoute(failure *pb.Error, key []byte) *pb.Error {
-	if route := store.options.Routes.Find(key); route.GetShard().GetMergeGeneration() != 0 {
-		failure.Routes = []*pb.Route{{Shard: route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}}
-	}
-	return failure
-}
-
 func (store *Store) hasShard(id identity.ShardID) bool { return store.shardsByID[id] != nil }

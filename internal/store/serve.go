@@ -24,7 +24,7 @@ func (store *Store) ServeGuarded(request *pb.Request, guard Guard, respond Respo
 	key := getRoutingKey(request)
 	local := store.dataSearch.findShard(store.dataShards, key)
 	if local == nil {
-		respond(&pb.Response{Error: store.addMergedRoute(store.newUnknownKeyError(), key)})
+		respond(&pb.Response{Error: store.redirectKey(key)})
 		return
 	}
 	if failure := store.Repair.Adoption.CheckShard(local.id); failure != nil {
@@ -54,6 +54,18 @@ func (store *Store) ServeSystem(request *pb.Request, respond Responder) {
 
 func (store *Store) newUnknownKeyError() *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)
+}
+
+// redirectKey refuses a data key without a local replica, and names its cached route.
+func (store *Store) redirectKey(key []byte) *pb.Error {
+	failure, route := store.newUnknownKeyError(), store.options.Routes.Find(key)
+	if route != nil {
+		failure.Routes = []*pb.Route{{Shard: route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}}
+	}
+	if store.OnStaleRoute != nil && (route == nil || route.Shard.FindReplica(store.options.NodeID) != nil) {
+		store.OnStaleRoute(key)
+	}
+	return failure
 }
 
 func getRoutingKey(request *pb.Request) []byte {

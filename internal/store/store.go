@@ -88,6 +88,8 @@ func (options *Options) getLayout() volume.Layout {
 type Store struct {
 	// OnRequest, unless it is nil, gets each request for a data shard with its routing key.
 	OnRequest func(key []byte, request *pb.Request)
+	// OnStaleRoute, unless it is nil, gets a refused key whose cached route leads nowhere else.
+	OnStaleRoute func(key []byte)
 	// Other packages use these components directly.
 	Repair     *repair.Manager
 	Timestamps *timestamplimit.Limiter

@@ -2493,7 +2493,8 @@ type ServiceRequest struct {
 	// Only confirm the records with a write.
 	ReadSequence bool `protobuf:"varint,40,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// Fences the other field. With read_setting it is only checked, and alone it is only recorded.
-	Change        *Change `protobuf:"bytes,41,opt,name=change,proto3" json:"change,omitempty"`
+	Change        *Change      `protobuf:"bytes,41,opt,name=change,proto3" json:"change,omitempty"`
+	LookUpRoutes  *RouteLookup `protobuf:"bytes,12,opt,name=look_up_routes,json=lookUpRoutes,proto3" json:"look_up_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2654,6 +2655,58 @@ func (x *ServiceRequest) GetChange() *Change {
 	return nil
 }
 
+func (x *ServiceRequest) GetLookUpRoutes() *RouteLookup {
+	if x != nil {
+		return x.LookUpRoutes
+	}
+	return nil
+}
+
+// RouteLookup asks for the route of a data key, and for some that follow it.
+type RouteLookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteLookup) Reset() {
+	*x = RouteLookup{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteLookup) ProtoMessage() {}
+
+func (x *RouteLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteLookup.ProtoReflect.Descriptor instead.
+func (*RouteLookup) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RouteLookup) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type ServiceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2675,15 +2728,16 @@ type ServiceResponse struct {
 	// That of the write that confirmed the response. It is above those of all earlier responses.
 	Sequence uint64 `protobuf:"fixed64,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An earlier attempt has recorded the change, and whether a later change of its object has followed.
-	IsRepeated    bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	IsSuperseded  bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsRepeated    bool                `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsSuperseded  bool                `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	Routes        []*tidemarkpb.Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2749,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2762,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2816,6 +2870,13 @@ func (x *ServiceResponse) GetIsSuperseded() bool {
 	return false
 }
 
+func (x *ServiceResponse) GetRoutes() []*tidemarkpb.Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 // ShardOrder tells a shard's leader to do one of three things.
 type ShardOrder struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2838,7 +2899,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2911,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2924,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2933,7 +2994,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3006,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3019,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -3000,7 +3061,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3073,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3086,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -3110,7 +3171,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3183,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[36]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3196,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{36}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -3177,7 +3238,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3250,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[37]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3263,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{37}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Absence) GetNodeId() uint32 {
@@ -3232,7 +3293,7 @@ type ShardExposure struct {
 
 func (x *ShardExposure) Reset() {
 	*x = ShardExposure{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3305,7 @@ func (x *ShardExposure) String() string {
 func (*ShardExposure) ProtoMessage() {}
 
 func (x *ShardExposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[38]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3318,7 @@ func (x *ShardExposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardExposure.ProtoReflect.Descriptor instead.
 func (*ShardExposure) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{38}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardExposure) GetSpan() *tidemarkpb.Span {
@@ -3503,7 +3564,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestampJ\x04\b\b\x10\tJ\x04\b(\x10)\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x8c\a\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xd6\a\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -3526,7 +3587,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0ffinish_recovery\x18- \x01(\bR\x0efinishRecovery\x12)\n" +
 	"\x10lower_watermarks\x18d \x01(\x06R\x0flowerWatermarks\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
-	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\xf1\x05\n" +
+	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\x12H\n" +
+	"\x0elook_up_routes\x18\f \x01(\v2\".tidemark.directory.v1.RouteLookupR\flookUpRoutes\"\x1f\n" +
+	"\vRouteLookup\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x9d\x06\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -3543,7 +3607,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsequence\x18( \x01(\x06R\bsequence\x12\x1f\n" +
 	"\vis_repeated\x18) \x01(\bR\n" +
 	"isRepeated\x12#\n" +
-	"\ris_superseded\x18* \x01(\bR\fisSupersededJ\x04\b2\x103\"\x9e\x02\n" +
+	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12*\n" +
+	"\x06routes\x18\n" +
+	" \x03(\v2\x12.tidemark.v1.RouteR\x06routesJ\x04\b2\x103\"\x9e\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -3600,7 +3666,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -3634,55 +3700,56 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Feed)(nil),                           // 29: tidemark.directory.v1.Feed
 	(*SetSettingRequest)(nil),              // 30: tidemark.directory.v1.SetSettingRequest
 	(*ServiceRequest)(nil),                 // 31: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 32: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 33: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 34: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 35: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 36: tidemark.directory.v1.AgentResponse
-	(*Absence)(nil),                        // 37: tidemark.directory.v1.Absence
-	(*ShardExposure)(nil),                  // 38: tidemark.directory.v1.ShardExposure
-	(tidemarkpb.NodeState)(0),              // 39: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 40: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 41: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 42: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 43: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 44: tidemark.v1.NodeAddress
-	(*recoverypb.Plan)(nil),                // 45: tidemark.recovery.v1.Plan
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 46: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 47: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 48: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 49: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 50: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 51: tidemark.v1.DrainNodeRequest
+	(*RouteLookup)(nil),                    // 32: tidemark.directory.v1.RouteLookup
+	(*ServiceResponse)(nil),                // 33: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 34: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 35: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 36: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 37: tidemark.directory.v1.AgentResponse
+	(*Absence)(nil),                        // 38: tidemark.directory.v1.Absence
+	(*ShardExposure)(nil),                  // 39: tidemark.directory.v1.ShardExposure
+	(tidemarkpb.NodeState)(0),              // 40: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 41: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 42: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 43: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 44: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 45: tidemark.v1.NodeAddress
+	(*recoverypb.Plan)(nil),                // 46: tidemark.recovery.v1.Plan
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 47: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 48: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 49: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 50: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 51: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 52: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	39, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	40, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
 	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	40, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	41, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
 	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	41, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	42, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
 	13, // 13: tidemark.directory.v1.Record.layout:type_name -> tidemark.directory.v1.Layout
 	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	42, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	43, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
 	15, // 16: tidemark.directory.v1.Layout.cells:type_name -> tidemark.directory.v1.Cell
 	14, // 17: tidemark.directory.v1.Layout.links:type_name -> tidemark.directory.v1.CellLink
 	10, // 18: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	43, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	44, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	45, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
+	44, // 19: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	45, // 20: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	46, // 21: tidemark.directory.v1.Seed.recoveries:type_name -> tidemark.recovery.v1.Plan
 	17, // 22: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
 	20, // 23: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
 	6,  // 24: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
 	19, // 25: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	41, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	42, // 26: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
 	22, // 27: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
 	21, // 28: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
 	23, // 29: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
@@ -3699,36 +3766,38 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	24, // 40: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
 	2,  // 41: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
 	30, // 42: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	46, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	47, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	48, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	47, // 43: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	48, // 44: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	49, // 45: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
 	12, // 46: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	49, // 47: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	17, // 48: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	29, // 49: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	50, // 50: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	19, // 51: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	21, // 52: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	10, // 53: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 54: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	25, // 55: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	42, // 56: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	27, // 57: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	21, // 58: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	33, // 59: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	34, // 60: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	51, // 61: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	37, // 62: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
-	49, // 63: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	19, // 64: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	38, // 65: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
-	40, // 66: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
-	40, // 67: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	32, // 47: tidemark.directory.v1.ServiceRequest.look_up_routes:type_name -> tidemark.directory.v1.RouteLookup
+	50, // 48: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	17, // 49: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	29, // 50: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	51, // 51: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	19, // 52: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	21, // 53: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 54: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 55: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	25, // 56: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	44, // 57: tidemark.directory.v1.ServiceResponse.routes:type_name -> tidemark.v1.Route
+	43, // 58: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	27, // 59: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	21, // 60: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	34, // 61: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	35, // 62: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	52, // 63: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	38, // 64: tidemark.directory.v1.AgentRequest.absences:type_name -> tidemark.directory.v1.Absence
+	50, // 65: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	19, // 66: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	39, // 67: tidemark.directory.v1.AgentResponse.shard_exposures:type_name -> tidemark.directory.v1.ShardExposure
+	41, // 68: tidemark.directory.v1.ShardExposure.span:type_name -> tidemark.v1.Span
+	41, // 69: tidemark.directory.v1.ShardExposure.exposed_span:type_name -> tidemark.v1.Span
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3742,7 +3811,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

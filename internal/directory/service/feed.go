@@ -7,20 +7,12 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// A burst of changes costs the service the product of changes and nodes. Unpaced, that blocks the
-// leader's loop until its followers replace it, and the next leader starts with more to send. So
-// feeds have a budget. It permits 3,500 empty feeds, or about 40 MB of records, per second.
+// The costs of a feed, in the unit of a Pacer.
 const (
 	hintCost            = 1
 	skippedHintsPerCost = 32
 	recordBytesPerCost  = 32
 	feedCost            = 400
-	costPerSecond       = 1_400_000
-	// maxFeedBurst is the cost that may be spent at once.
-	maxFeedBurst = costPerSecond / 100
-	// maxFeedCredit is how long unused budget remains. Without it, a loop whose timers run late
-	// would send one burst per cycle, and the reports in the queue would time out.
-	maxFeedCredit = 40 * time.Millisecond
 	// Pages shrink so that the queue's wait stays below maxFeedWait, down to minPageCost.
 	maxFeedWait = time.Second
 	minPageCost = feedCost
@@ -34,54 +26,30 @@ type waitingReport struct {
 // feedQueue holds the reports that wait for their feeds. A node has one report in flight, so the
 // wait also slows the nodes that report early.
 type feedQueue struct {
-	nodes   []identity.NodeID
+	pacer   Pacer
 	reports map[identity.NodeID]waitingReport
-	// paidTime is when the feeds that were sent will have been paid for.
-	paidTime    time.Duration
-	isScheduled bool
-}
-
-func getCostDuration(cost int) time.Duration {
-	return time.Duration(cost) * time.Second / costPerSecond
 }
 
 // queueFeed answers report in its turn. It takes the position of an earlier report of the node,
 // whose call has timed out.
 func (service *Service) queueFeed(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	queue, node := &service.feeds, identity.NodeID(report.Summary.NodeId)
-	if queue.reports == nil {
-		queue.reports = map[identity.NodeID]waitingReport{}
+	_, isQueued := queue.reports[node]
+	if queue.reports[node] = (waitingReport{report, respond}); isQueued {
+		return
 	}
-	if _, isQueued := queue.reports[node]; !isQueued {
-		queue.nodes = append(queue.nodes, node)
-	}
-	queue.reports[node] = waitingReport{report, respond}
-	if !queue.isScheduled {
-		service.sendFeeds()
-	}
-}
-
-func (service *Service) sendFeeds() {
-	queue, now := &service.feeds, service.options.Loop.GetMonotonicTime()
-	queue.isScheduled, queue.paidTime = false, max(queue.paidTime, now-maxFeedCredit)
-	for len(queue.nodes) > 0 {
-		if debt := queue.paidTime - now; debt >= getCostDuration(maxFeedBurst) && service.isServing() {
-			queue.isScheduled = true
-			service.options.Loop.Schedule(debt, service.sendFeeds)
-			return
-		}
-		pageCost := min(max(int(maxFeedWait.Seconds()*costPerSecond)/len(queue.nodes), minPageCost), maxFeedBurst)
-		waiting := queue.reports[queue.nodes[0]]
-		delete(queue.reports, queue.nodes[0])
-		queue.nodes = queue.nodes[1:]
+	queue.pacer.Submit(func() int {
+		pageCost := min(max(int(maxFeedWait.Seconds()*costPerSecond)/len(queue.reports), minPageCost), maxBurstCost)
+		waiting := queue.reports[node]
+		delete(queue.reports, node)
 		if !service.isServing() {
 			waiting.respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
-			continue
+			return 0
 		}
 		feed, cost := service.makeFeed(waiting.report, pageCost)
-		queue.paidTime += getCostDuration(feedCost + cost)
 		waiting.respond(&directorypb.ServiceResponse{Feed: feed})
-	}
+		return feedCost + cost
+	})
 }
 
 // makeFeed returns the changes that the report's node lacks, until they cost pageCost: the records

@@ -180,8 +180,8 @@ func BenchmarkServiceStep(b *testing.B) {
 			service.mover.startPlan(0)
 		}},
 		{"feeds of one cycle", func() {
-			for cost := 0; cost < maxFeedBurst+int(maxFeedCredit.Seconds()*costPerSecond); {
-				feed, pageCost := service.makeFeed(makeFleetReport(1), maxFeedBurst)
+			for cost := 0; cost < maxBurstCost+int(maxCreditTime.Seconds()*costPerSecond); {
+				feed, pageCost := service.makeFeed(makeFleetReport(1), maxBurstCost)
 				_, _ = feed.MarshalVT()
 				cost += feedCost + pageCost
 			}

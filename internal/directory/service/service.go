@@ -57,6 +57,7 @@ type Service struct {
 	erasureRound uint64
 	mover        *mover
 	feeds        feedQueue
+	lookups      Pacer
 	// roundWatermarks is the result of the last round, which may not be committed yet.
 	roundWatermarks   watermark.Map
 	erasureWriteCount int
@@ -75,6 +76,7 @@ func newService(options Options, clientID uint64) *Service {
 	service := &Service{
 		options: options, catalog: catalog.New(), clientID: clientID, nodesByToken: map[string]identity.NodeID{},
 		nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
+		feeds: feedQueue{Pacer{Loop: options.Loop}, map[identity.NodeID]waitingReport{}}, lookups: Pacer{Loop: options.Loop},
 	}
 	service.mover = newMover(service)
 	return service
@@ -229,6 +231,8 @@ func (service *Service) HandleRequest(request *directorypb.ServiceRequest, respo
 		respond(&directorypb.ServiceResponse{Redirect: service.options.GetSeed()})
 	case request.Report != nil:
 		service.handleReport(request.Report, respond)
+	case request.LookUpRoutes != nil:
+		service.lookUpRoutes(request.LookUpRoutes.Key, respond)
 	case request.Register != nil:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return service.registerNode(transaction, request.Register)
