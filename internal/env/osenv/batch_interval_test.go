@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoopsOfEveryLoadShareTheFirstBatchOfAPeriod(t *testing.T) {
+func TestLoopsWithShortTicksShareTheFirstBatchOfAPeriod(t *testing.T) {
 	const period, startTime = 8 * time.Millisecond, 1_800_000_000 * time.Second
-	listBatchOffsets := func(isBusy bool) (offsetsMs []float64) {
+	listBatchOffsets := func(paceIndex int) (offsetsMs []float64) {
 		pacer := newPacer(2*time.Millisecond, 0)
-		pacer.isBusy = isBusy
+		pacer.paceIndex = paceIndex
 		interval := pacer.getTickInterval()
 		for offset := time.Duration(0); offset <= period; offset += interval {
 			if pacer.isBatchDue(startTime+offset-interval, startTime+offset) {
@@ -20,6 +20,6 @@ func TestLoopsOfEveryLoadShareTheFirstBatchOfAPeriod(t *testing.T) {
 		}
 		return offsetsMs
 	}
-	require.Equal(t, []float64{0, 3, 5.5, 8}, listBatchOffsets(false))
-	require.Equal(t, []float64{0, 8}, listBatchOffsets(true))
+	require.Equal(t, []float64{0, 3, 5.5, 8}, listBatchOffsets(0))
+	require.Equal(t, []float64{0, 8}, listBatchOffsets(1))
 }

@@ -55,6 +55,7 @@ type Process struct {
 	hasWaitedForCore               bool
 	// batchInterval is zero unless the loop batches as under load. nextBatchTime is a world time.
 	batchInterval, nextBatchTime time.Duration
+	delegationPeriod             time.Duration
 
 	taskLatencies [env.TaskClassCount]Latency
 	isStalled     [env.TaskClassCount]bool
@@ -177,6 +178,14 @@ func (process *Process) Post(callback func()) {
 
 // GetCycleTime implements env.Loop.
 func (process *Process) GetCycleTime() time.Duration { return process.GetMonotonicTime() }
+
+// SetDelegationPeriod makes ShouldDelegate change its result after each period. With zero, it is always true.
+func (process *Process) SetDelegationPeriod(period time.Duration) { process.delegationPeriod = period }
+
+// ShouldDelegate implements env.Loop.
+func (process *Process) ShouldDelegate() bool {
+	return process.delegationPeriod == 0 || process.GetMonotonicTime()/process.delegationPeriod%2 == 1
+}
 
 // Defer implements env.Loop. Outside a cycle, it requests one.
 func (process *Process) Defer(phase env.Phase, callback func()) {

@@ -42,7 +42,7 @@ func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)
 	server.stages.encodeResponsesFunc = server.stages.encodeResponses
 	server.Loop.SetFlush(func(maxDelay time.Duration) {
 		server.scheduler.finishCycle()
-		server.unflushed.flushAfterCycle(maxDelay)
+		server.unflushed.flushAfterCycle(maxDelay, server.Loop.ShouldDelegate())
 	})
 	pb.RegisterKeyValueServer(server.GRPCServer.NewRegistrar(keyValueMethods), &keyValueService{server: server})
 }

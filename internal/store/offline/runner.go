@@ -25,6 +25,9 @@ func (runner *Runner) Post(callback func()) {
 // GetCycleTime implements env.Loop.
 func (runner *Runner) GetCycleTime() time.Duration { return runner.GetMonotonicTime() }
 
+// ShouldDelegate implements env.Loop.
+func (*Runner) ShouldDelegate() bool { return false }
+
 // GetMachineBoot implements env.Loop.
 func (*Runner) GetMachineBoot() env.MachineBoot { return env.MachineBoot{} }
 
