@@ -34,7 +34,7 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // Socket is a blocking net.Conn during a handshake. After Detach no method blocks: Read returns only the
 // bytes of SetInput, and Write collects bytes for SendOutput, so that TLS runs on memory.
 //
-// One goroutine may receive and close, while any other sends.
+// One goroutine may receive, while any other sends or closes.
 type Socket struct {
 	net.Conn
 	isDetached bool
@@ -109,6 +109,8 @@ func (socket *Socket) Write(buffer []byte) (int, error) {
 
 // ReceiveBytes makes one system call, and returns the part of buffer that it filled.
 func (socket *Socket) ReceiveBytes(buffer []byte) ([]byte, error) {
+	socket.mutex.Lock() // After CloseDescriptor, the number may belong to another socket.
+	defer socket.mutex.Unlock()
 	// Raw calls bypass the scheduler's accounting, which would wake the runtime's monitor thread.
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket.descriptor),
 		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)

@@ -22,13 +22,13 @@ type FramedServer struct {
 	// CloseConnections ends lifetime.
 	lifetime         context.Context
 	CloseConnections context.CancelFunc
-	// All connections share these buffers, on the loop.
-	receiveBuffer, plaintextBuffer []byte
+	// receiver is that of the loop.
+	receiver receiver
 }
 
 // StartFramedServer serves the connections of listener until StopAfter.
 func (server *Server) StartFramedServer(listener net.Listener) *FramedServer {
-	owner := &FramedServer{server: server, listener: listener, receiveBuffer: make([]byte, guard.MinUnmeteredBytes)}
+	owner := &FramedServer{server: server, listener: listener, receiver: newReceiver(false)}
 	owner.lifetime, owner.CloseConnections = context.WithCancel(context.Background())
 	owner.running.Go(func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {

@@ -38,8 +38,8 @@ func NewServer(shared *backend.Backend) *Server {
 func (server *Server) RegisterService(serve func(*pb.Request, func(*pb.Response)), recorder *stagetrace.Recorder) {
 	server.serve, server.recorder = serve, recorder
 	server.scheduler.initialize(server.Budgets.Requests.Limit, server.Loop)
-	server.Loop.SetClientEventsEnd(server.stages.receiveRequests)
-	server.stages.encodeResponsesFunc = server.stages.encodeResponses
+	server.Loop.SetClientEventsEnd(server.receiveRequests)
+	server.stages.shouldDelegate, server.stages.encodeResponsesFunc = server.shouldDelegateReceiving, server.stages.encodeResponses
 	server.Loop.SetFlush(func(maxDelay time.Duration) {
 		server.scheduler.finishCycle()
 		server.unflushed.flushAfterCycle(maxDelay, server.Loop.ShouldDelegate())

@@ -16,6 +16,8 @@ const stageGroupSize = 12
 type loopStages struct {
 	readableConnections []*framedConnection
 	answeredWrites      []answeredWrite
+	// shouldDelegate is Server.shouldDelegateReceiving, except in tests.
+	shouldDelegate func([]*framedConnection) bool
 	// encodeResponsesFunc is bound once, to avoid an allocation in each cycle.
 	encodeResponsesFunc func()
 }
@@ -25,9 +27,35 @@ type answeredWrite struct {
 	response *pb.Response
 }
 
-// receiveRequests reads the readable connections, and starts their requests.
-func (stages *loopStages) receiveRequests() {
-	for group := range slices.Chunk(stages.readableConnections, stageGroupSize) {
+// receiveRequests reads the readable connections and starts their requests, or leaves that to tasks.
+func (server *Server) receiveRequests() {
+	connections := server.stages.readableConnections
+	if server.stages.shouldDelegate(connections) {
+		server.delegateReceiving(connections)
+	} else {
+		visitConnections(connections, (*framedConnection).resumeReceiving)
+	}
+	server.stages.readableConnections = clearSlice(connections)
+}
+
+func (server *Server) shouldDelegateReceiving(connections []*framedConnection) bool {
+	if server.unflushed.executor == nil || !server.Loop.ShouldDelegate() {
+		return false
+	}
+	weight := 0
+	for _, connection := range connections {
+		if connection.isInTask {
+			continue
+		}
+		if weight += connection.weight; weight >= minDelegatedWeight {
+			return true
+		}
+	}
+	return false
+}
+
+func visitConnections(connections []*framedConnection, visit func(*framedConnection)) {
+	for group := range slices.Chunk(connections, stageGroupSize) {
 		for _, connection := range group {
 			prefetch.LoadValue(connection)
 		}
@@ -35,10 +63,9 @@ func (stages *loopStages) receiveRequests() {
 			prefetch.LoadValue(connection.socket)
 		}
 		for _, connection := range group {
-			connection.resumeReceiving()
+			visit(connection)
 		}
 	}
-	stages.readableConnections = clearSlice(stages.readableConnections)
 }
 
 // newWriteResponder returns the responder of a write that is answered on the loop.

@@ -1,11 +1,13 @@
 package data
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/server/guard"
 	"github.com/wilvane/tidemark/internal/server/metrics"
 	"github.com/wilvane/tidemark/internal/stagetrace"
@@ -105,14 +107,25 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 		}
 		batch = rest
 	}
-	server.Loop.Post(func() {
-		queueTime := server.Loop.GetMonotonicTime() - startTime
-		for _, call := range calls {
+	server.Loop.Post(func() { server.startCalls(calls, startTime) })
+	return batch, err
+}
+
+// startCalls runs on the loop, for calls that another goroutine has admitted since the monotonic time startTime.
+func (server *Server) startCalls(calls []*streamCall, startTime time.Duration) {
+	queueTime := server.Loop.GetMonotonicTime() - startTime
+	for group := range slices.Chunk(calls, stageGroupSize) {
+		for _, call := range group {
+			prefetch.LoadValue(call)
+		}
+		for _, call := range group {
+			prefetch.LoadValue(call.request)
+		}
+		for _, call := range group {
 			call.request.ShortenCutoffTimeout(queueTime)
 			call.start()
 		}
-	})
-	return batch, err
+	}
 }
 
 // isLargeRequest reports whether ReserveMemory may wait for an encoded Request.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
@@ -41,6 +42,11 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	server.CreateGRPCServer()
 	server.RegisterService(serve, stagetrace.NewRecorder(server.Loop))
 	server.scheduler.cycle.Delay = nil // Its refusals depend on the speed of the machine. runModel tests them in virtual time.
+	// Each test covers both threadings of the framed connections, and the changes between them.
+	executor := osenv.NewExecutor()
+	t.Cleanup(executor.Close)
+	server.WrapExecutor(executor)
+	server.stages.shouldDelegate = func([]*framedConnection) bool { return rand.N(3) > 0 }
 	(&admin.Server{Backend: server.Backend}).RegisterServices()
 	go loop.Run()
 	t.Cleanup(loop.Stop)
