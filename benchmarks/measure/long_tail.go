@@ -63,10 +63,10 @@ func explainServer(interval nodeInterval, intervals []nodeInterval) string {
 		description string
 		isPresent   bool
 	}{
-		{"a fault: its process was paused", interval.Increases["liveness_paused_time_seconds"] > 0},
-		{"a slower machine: stolen time", standsOut(stolenShare, 2)},
-		{"a slower machine: busy cores", standsOut(runQueue, 0.05)},
-		{"a slower machine: its disk", standsOut(meanSync, 0.1)},
+		{"a stall of its process", interval.Increases["liveness_paused_time_seconds"] > 0},
+		{"stolen time", standsOut(stolenShare, 2)},
+		{"busy cores", standsOut(runQueue, 0.05)},
+		{"a slower disk", standsOut(meanSync, 0.1)},
 		{"more work", standsOut(requestRate, 0)},
 	} {
 		if cause.isPresent {
@@ -76,7 +76,7 @@ func explainServer(interval nodeInterval, intervals []nodeInterval) string {
 	return cmp.Or(strings.Join(causes, "; "), "waiting for others")
 }
 
-func (table timeTable) printLastServers() {
+func (table timeTable) printLastServers(leaders []nodeInterval) {
 	figures := []serverFigure{meanWrite, meanRead, requestRate, stolenShare, runQueue, meanSync}
 	table.printHeader("The last servers", "Write, ms", "Read, ms", "Requests/s", "Stolen, %", "Runnable", "Sync, ms", "Why")
 	printServer := func(title, explanation string, getValue func(serverFigure) float64) {
@@ -87,10 +87,10 @@ func (table timeTable) printLastServers() {
 		table.printRow(append(cells, explanation)...)
 	}
 	printServer("The median of each column", "", func(figure serverFigure) float64 {
-		return getQuantile(mapValues(table.Intervals, figure.getValue), 0.5)
+		return getQuantile(mapValues(leaders, figure.getValue), 0.5)
 	})
-	for _, interval := range listLast(table.Intervals, meanWrite.getValue) {
-		printServer(interval.Address, explainServer(interval, table.Intervals), func(figure serverFigure) float64 { return figure.getValue(interval) })
+	for _, interval := range listLast(leaders, meanWrite.getValue) {
+		printServer(interval.Address, explainServer(interval, leaders), func(figure serverFigure) float64 { return figure.getValue(interval) })
 	}
 }
 

@@ -30,11 +30,11 @@ var points = map[string]point{
 		nodeCount: 5, shardsPerNode: 2, clientCount: 24, ratePerNode: 50_000, warmUp: 150 * time.Second, duration: time.Minute,
 		serverFlags: shortHistoryFlags, workloadFlags: "--tenants=6000 --retention=60s",
 	},
-	"fleet-rate": newFleetPoint(20, fleetRatePerNode, ""),
+	"fleet-rate": newFleetPoint(20, fleetRatePerNode, 256, ""),
 	// The fivefold peak of that rate. With more nodes, the generator and the servers need over 32 cores.
-	"fleet-peak": newFleetPoint(9, 5*fleetRatePerNode, ""),
+	"fleet-peak": newFleetPoint(9, 5*fleetRatePerNode, 1024, ""),
 	// The peak begins 5 s after the warm-up, and leaves 15 s of the run for the recovery.
-	"fleet-burst": newFleetPoint(9, fleetRatePerNode, "--burst-factor=5 --burst-duration=10s --burst-period=30s"),
+	"fleet-burst": newFleetPoint(9, fleetRatePerNode, 512, "--burst-factor=5 --burst-duration=10s --burst-period=30s"),
 	"aged":        newAgePoint(true),
 	"young":       newAgePoint(false),
 	"light":       newShortPoint(200, 2000, ""),
@@ -48,10 +48,11 @@ var points = map[string]point{
 // fleetRatePerNode and the 75 shards of a fleet point are a node's share of 470,000 rows/s and 9,000 shards on 120 nodes.
 const fleetRatePerNode = 3917
 
-// newFleetPoint gives the nodes so little memory that they flush and compact throughout the run. See journal/operating-points.md.
-func newFleetPoint(nodeCount, ratePerNode int, workloadFlags string) point {
+// newFleetPoint needs so little memory that the rows of a run fill the write buffers four times, which makes the nodes compact.
+// See journal/operating-points.md.
+func newFleetPoint(nodeCount, ratePerNode int, nodeMemoryMiB int64, workloadFlags string) point {
 	return point{
-		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode, nodeMemoryMiB: 256,
+		nodeCount: nodeCount, shardsPerNode: 75, clientCount: 200, ratePerNode: ratePerNode, nodeMemoryMiB: nodeMemoryMiB,
 		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000 " + workloadFlags,
 	}
 }

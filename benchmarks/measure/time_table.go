@@ -22,12 +22,32 @@ func printTimeTable(output io.Writer, load *loadResult) {
 	table := timeTable{load, output}
 	table.printLimits()
 	table.printProbes()
-	if len(load.Intervals) > 0 {
-		table.printStages()
-		table.printMachines()
-		table.printLastServers()
+	leaders, followers := divideByRole(load.Intervals)
+	if len(leaders) > 0 {
+		table.printStages(leaders)
+		table.printServers("that lead", leaders, meanRead, meanWrite, requestRate)
+	}
+	if len(followers) > 0 {
+		table.printServers("that only follow", followers)
+	}
+	table.printGenerators()
+	if len(leaders) > 0 {
+		table.printLastServers(leaders)
 	}
 	table.printLastGenerators()
+}
+
+// divideByRole counts a server as a follower if it has under a twentieth of the mean server's writes.
+func divideByRole(intervals []nodeInterval) (leaders, followers []nodeInterval) {
+	meanCount := sumIntervals(intervals).getRequests("write").count / float64(len(intervals))
+	for _, interval := range intervals {
+		if interval.getRequests("write").count < meanCount/20 {
+			followers = append(followers, interval)
+		} else {
+			leaders = append(leaders, interval)
+		}
+	}
+	return leaders, followers
 }
 
 func (table timeTable) printRow(cells ...string) {
@@ -166,12 +186,12 @@ func formatEstimate(stage histogram, quantile float64) string {
 	return "< 0.07"
 }
 
-func (table timeTable) printStages() {
+func (table timeTable) printStages(leaders []nodeInterval) {
 	table.printHeader("Stage in the servers, in ms", "Mean", "p50 / p99", "A server's mean: half", "90%", "The last", "Spent on")
 	total := sumIntervals(table.Intervals)
 	for stage := range stagetrace.StageCount {
 		if all := total.getStage(stage); all.count > 0 {
-			means := mapValues(table.Intervals, func(interval nodeInterval) float64 { return interval.getStage(stage).getMeanMs() })
+			means := mapValues(leaders, func(interval nodeInterval) float64 { return interval.getStage(stage).getMeanMs() })
 			table.printRow(slices.Concat([]string{
 				"`" + stage.String() + "`", formatNumber(all.getMeanMs()), formatEstimate(all, 0.5) + " / " + formatEstimate(all, 0.99),
 			}, formatSpread(means), []string{stageCauses[stage]})...)
@@ -179,26 +199,30 @@ func (table timeTable) printStages() {
 	}
 }
 
-func (table timeTable) printMachines() {
-	table.printHeader("Each machine", "Half", "90%", "The last")
-	printSpread := func(title string, values []float64) {
-		table.printRow(append([]string{title}, formatSpread(values)...)...)
-	}
-	for _, figure := range []serverFigure{
-		meanRead, meanWrite, requestRate,
+func (table timeTable) printSpread(title string, values []float64) {
+	table.printRow(append([]string{title}, formatSpread(values)...)...)
+}
+
+func (table timeTable) printServers(role string, servers []nodeInterval, firstFigures ...serverFigure) {
+	table.printHeader(fmt.Sprintf("The %d servers %s", len(servers), role), "Half", "90%", "The last")
+	for _, figure := range append(firstFigures, []serverFigure{
 		newRateFigure("Computing: user time, in cores", userCounter, 1),
 		newRateFigure("Sending: kernel time for packets, syncs and wake-ups, in cores", kernelCounter, 1),
 		newRateFigure("On disk: a log sync is in progress, in %", "store_log_sync_time_seconds", 100),
 		meanSync, runQueue, stolenShare,
 		{"Waiting for messages and timers: the loop is idle, in %", func(interval nodeInterval) float64 { return 100 - 100*interval.getRate(loopMetric) }},
 		newShareFigure("The whole machine is busy, in %", busyCounter),
-		newRateFigure("The whole machine sends, in MB/s", "process_network_transmit_bytes_total", 1e-6),
+		newRateFigure("The whole machine sends, in MB/s; a tunnel counts twice", "process_network_transmit_bytes_total", 1e-6),
 		newRateFigure("The node sends to its peers, in MB/s", "transport_sent_bytes", 1e-6),
-	} {
-		printSpread(figure.title, mapValues(table.Intervals, figure.getValue))
+	}...) {
+		table.printSpread(figure.title, mapValues(servers, figure.getValue))
 	}
+}
+
+func (table timeTable) printGenerators() {
+	table.printHeader(fmt.Sprintf("The %d generators", len(table.listReports())), "Half", "90%", "The last")
 	getP99 := func(latency workload.Latency) float64 { return latency.P99Ms }
-	printSpread("A generator's read p99, in ms", table.listLatencies("read", getP99))
-	printSpread("A generator's write p99, in ms", table.listLatencies("message", getP99))
-	printSpread("A generator's echo p99, in ms", table.listProbes(probe.Echo, 0.99))
+	table.printSpread("Read p99, in ms", table.listLatencies("read", getP99))
+	table.printSpread("Write p99, in ms", table.listLatencies("message", getP99))
+	table.printSpread("Echo p99, in ms", table.listProbes(probe.Echo, 0.99))
 }

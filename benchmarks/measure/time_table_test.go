@@ -41,6 +41,8 @@ func TestTimeTableRelatesLatenciesToProbes(t *testing.T) {
 	for index := range 10 {
 		load.Intervals = append(load.Intervals, newServer(fmt.Sprint("server-", index), float64(1+index), ""))
 	}
+	load.Intervals = append(load.Intervals, newServer("follower", 50, `request_duration_seconds_count{operation="write"} 1
+stage_duration_seconds_sum{stage="write_commit"} 0.55`))
 	var output strings.Builder
 	printTimeTable(&output, load)
 	for _, expected := range []string{
@@ -49,6 +51,8 @@ func TestTimeTableRelatesLatenciesToProbes(t *testing.T) {
 		"| `write_commit` | 5.50 | 5.66 / 16.0 | 5.00 | 9.00 | 10.0 |",
 		"| Computing: user time, in cores | 0.20 |",
 		"in cores | 0.30 |",
+		"| The 10 servers that lead |",
+		"| The 1 servers that only follow |",
 		"| server-9 | 10.0 |  | 100 | 0.00 | 0.00 | 1.00 | waiting for others |",
 		"| Generator 1 | 90.0 | 8.00 | a slower machine: its own echo |",
 	} {
@@ -60,10 +64,10 @@ func TestLastServerIsExplainedByWhatSetsItApart(t *testing.T) {
 	usual := newServer("usual", 10, "")
 	for exposition, expected := range map[string]string{
 		"machine_steal 0.1":                                   "waiting for others",
-		"machine_steal 10":                                    "a slower machine: stolen time",
-		"proc_run_queue 5":                                    "a slower machine: busy cores",
-		"store_log_sync_time_seconds 3":                       "a slower machine: its disk",
-		"liveness_paused_time_seconds 1":                      "a fault: its process was paused",
+		"machine_steal 10":                                    "stolen time",
+		"proc_run_queue 5":                                    "busy cores",
+		"store_log_sync_time_seconds 3":                       "a slower disk",
+		"liveness_paused_time_seconds 1":                      "a stall of its process",
 		`request_duration_seconds_count{operation="get"} 500`: "more work",
 	} {
 		last := newServer("last", 20, exposition)
