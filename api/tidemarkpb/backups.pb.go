@@ -288,6 +288,8 @@ type VerifyBackupsResponse struct {
 	RemainingFileCount uint64                 `protobuf:"varint,2,opt,name=remaining_file_count,json=remainingFileCount,proto3" json:"remaining_file_count,omitempty"`
 	// Empty after the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The keys that the ledger and the files of this page need, if the repository is encrypted.
+	KeyIds        []string `protobuf:"bytes,4,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *VerifyBackupsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *VerifyBackupsResponse) GetKeyIds() []string {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
 }
 
 type RestoreClusterRequest struct {
@@ -851,6 +860,7 @@ type Repository struct {
 	BaseRowBytes    uint64 `protobuf:"varint,8,opt,name=base_row_bytes,json=baseRowBytes,proto3" json:"base_row_bytes,omitempty"`
 	BaseFileBytes   uint64 `protobuf:"varint,9,opt,name=base_file_bytes,json=baseFileBytes,proto3" json:"base_file_bytes,omitempty"`
 	ChangeFileCount uint64 `protobuf:"varint,10,opt,name=change_file_count,json=changeFileCount,proto3" json:"change_file_count,omitempty"`
+	IsEncrypted     bool   `protobuf:"varint,11,opt,name=is_encrypted,json=isEncrypted,proto3" json:"is_encrypted,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -953,6 +963,13 @@ func (x *Repository) GetChangeFileCount() uint64 {
 		return x.ChangeFileCount
 	}
 	return 0
+}
+
+func (x *Repository) GetIsEncrypted() bool {
+	if x != nil {
+		return x.IsEncrypted
+	}
+	return false
 }
 
 type BackupStatus struct {
@@ -1371,11 +1388,12 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x14VerifyBackupsRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\xa1\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xba\x01\n" +
 	"\x15VerifyBackupsResponse\x12.\n" +
 	"\x13verified_file_count\x18\x01 \x01(\x04R\x11verifiedFileCount\x120\n" +
 	"\x14remaining_file_count\x18\x02 \x01(\x04R\x12remainingFileCount\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa7\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x17\n" +
+	"\akey_ids\x18\x04 \x03(\tR\x06keyIds\"\xa7\x02\n" +
 	"\x15RestoreClusterRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.tidemark.v1.RestoreSourceR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12\x1c\n" +
@@ -1415,7 +1433,7 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\rend_timestamp\x18\x03 \x01(\x06R\fendTimestamp\"P\n" +
 	"\tStaleSpan\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\xc0\x03\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\xe3\x03\n" +
 	"\n" +
 	"Repository\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
@@ -1429,7 +1447,8 @@ const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\x0ebase_row_bytes\x18\b \x01(\x04R\fbaseRowBytes\x12&\n" +
 	"\x0fbase_file_bytes\x18\t \x01(\x04R\rbaseFileBytes\x12*\n" +
 	"\x11change_file_count\x18\n" +
-	" \x01(\x04R\x0fchangeFileCount\"\xfa\x02\n" +
+	" \x01(\x04R\x0fchangeFileCount\x12!\n" +
+	"\fis_encrypted\x18\v \x01(\bR\visEncrypted\"\xfa\x02\n" +
 	"\fBackupStatus\x127\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\v2\x17.tidemark.v1.RepositoryR\n" +

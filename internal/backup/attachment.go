@@ -193,13 +193,16 @@ func (task *task) attachRepository(request *pb.ChangeBackupsRequest, findLatest 
 // initializeRepository checks that the repository is new, and that the cluster can write to it.
 func (task *task) initializeRepository(url string) (*backuppb.Attachment, error) {
 	objects, err := task.openStore(url)
+	if err == nil && task.Tuning.Keys != nil {
+		err = task.checkEncryptionVersion()
+	}
 	if err != nil {
 		return nil, err
 	}
 	var ledger *repository.Ledger
 	marker := &backuppb.Marker{RepositoryId: task.Random.Uint64() | 1, FirstWriterClusterId: uint64(task.ClusterID)}
 	err = task.runBlocking(func() error {
-		opened, err := repository.Initialize(objects, marker)
+		opened, err := repository.Initialize(objects, task.Tuning.Keys, marker)
 		if err == nil {
 			ledger, err = opened.LoadLedger()
 		}
@@ -215,7 +218,7 @@ func (task *task) initializeRepository(url string) (*backuppb.Attachment, error)
 	case ledger.State.Sequence > 0:
 		return nil, pb.NewInvalidError("%s was detached, so its ledger may lack purges; use a new repository", url)
 	}
-	return task.newAttachment(url, ledger), task.probeNodes(url, ledger.GetID())
+	return task.newAttachment(url, ledger), task.probeNodes(&backuppb.WorkRequest{Url: url, RepositoryId: ledger.GetID(), IsNewRepository: true})
 }
 
 // ownsLedger reports whether the writer of ledger is this cluster or a predecessor.
@@ -227,7 +230,7 @@ func (service *Service) ownsLedger(ledger *repository.Ledger) bool {
 func (service *Service) newAttachment(url string, ledger *repository.Ledger) *backuppb.Attachment {
 	summary := ledger.State.Summary
 	described := &pb.Repository{
-		Url: url, WriterClusterId: uint64(service.ClusterID), LedgerTimestamp: summary.LedgerTimestamp,
+		Url: url, WriterClusterId: uint64(service.ClusterID), LedgerTimestamp: summary.LedgerTimestamp, IsEncrypted: ledger.IsEncrypted(),
 		Schedule: cmp.Or(summary.Schedule, &pb.BackupSchedule{KeepSeconds: defaultKeepSeconds}),
 	}
 	status := &pb.BackupStatus{Repository: described, AttachedTimestamp: uint64(service.Clock.GetPhysicalTime())}
@@ -252,9 +255,9 @@ func (service *Service) DetachRepository(request *pb.ChangeBackupsRequest, done 
 	})
 }
 
-// probeNodes fails if a node that answers finds no repository, or another one, at url.
-func (task *task) probeNodes(url string, repositoryID uint64) error {
-	nodes, request := task.listActiveNodes(), &backuppb.WorkRequest{Url: url, RepositoryId: repositoryID}
+// probeNodes fails if a node that answers finds no repository, or another one, at the URL of request.
+func (task *task) probeNodes(request *backuppb.WorkRequest) error {
+	nodes := task.listActiveNodes()
 	var refusal error
 	remainingCount := len(nodes)
 	for _, node := range nodes {

@@ -262,7 +262,8 @@ func (planner *basePlanner) describeCoverage(attachment *backuppb.Attachment) {
 		return
 	}
 	described := proto.CloneOf(survey.described)
-	described.Url, described.WriterClusterId = status.Repository.Url, uint64(planner.writer.ClusterID)
+	described.Url, described.IsEncrypted = status.Repository.Url, status.Repository.IsEncrypted
+	described.WriterClusterId = uint64(planner.writer.ClusterID)
 	described.LedgerTimestamp, described.Schedule = status.Repository.LedgerTimestamp, status.Repository.Schedule
 	status.Repository, status.BaseTimestamp = described, max(status.BaseTimestamp, survey.baseTimestamp)
 	status.ShardCount, status.DueShardCount = 0, 0

@@ -61,7 +61,10 @@ func (task *task) runWork(opened *repository.Repository, requester identity.Node
 		response.FirstKey, err = task.findFirstKey(opened, request)
 	case request.RestoreRows != nil:
 		response.Run, err = task.restoreRows(opened, request)
+	case request.IsNewRepository:
+		err = task.checkNewRepository(opened)
 	}
+	response.KeyIds = opened.ListUsedKeyIDs()
 	return err
 }
 

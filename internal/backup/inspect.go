@@ -33,6 +33,7 @@ func (service *Service) ListBackups(request *pb.ListBackupsRequest, done func(*p
 			described = describeCatalog(catalog, repository.ComputeCoverage(catalog, keyspan.Span{}))
 			described.Url, described.WriterClusterId = url, summary.WriterClusterId
 			described.LedgerTimestamp, described.Schedule = summary.LedgerTimestamp, summary.Schedule
+			described.IsEncrypted = source.IsEncrypted()
 			return nil
 		})
 		return described, err
@@ -87,6 +88,11 @@ func (task *task) verifyPage(url, position, verificationID string, mustLoad bool
 		return nil, err
 	}
 	work := task.newDispatcher()
+	response.KeyIds = source.ListUsedKeyIDs()
+	work.onSuccess = func(_ *backuppb.WorkRequest, verified *backuppb.WorkResponse) *backuppb.WorkRequest {
+		response.KeyIds = mergeKeyIDs(response.KeyIds, verified.KeyIds)
+		return nil
+	}
 	err = task.runRequests(work, page, work.findStall)
 	if err != nil || response.NextPageToken != "" {
 		return response, err

@@ -147,7 +147,7 @@ func (task *task) makeRestoreRecord(request, call *pb.RestoreClusterRequest) (*b
 	} else if call.TakeOver && version.ConditionalTakeOvers.IsEnabled(task.Directory.GetClusterVersion()) {
 		record.Restore.WriterState = source.getWriterState(call.ExpectedWriterState.GetMustBeStopped())
 	}
-	err = task.probeNodes(source.url, source.GetID())
+	err = task.probeNodes(&backuppb.WorkRequest{Url: source.url, RepositoryId: source.GetID()})
 	switch {
 	case err != nil:
 	case !call.IsDryRun:

@@ -59,6 +59,8 @@ type Tuning struct {
 	// WorkTimeout limits one request for work on files.
 	WorkTimeout time.Duration
 	OpenStore   func(ctx context.Context, url string) (objectstore.Store, error)
+	// Keys encrypt a new repository, unless they are nil.
+	Keys *objectstore.Keyring
 }
 
 // Options configures a Service.
@@ -279,9 +281,12 @@ func (task *task) openRepository(url string, repositoryID uint64) (opened *repos
 	objects, err := task.openStore(url)
 	if err == nil {
 		err = task.runBlocking(func() (err error) {
-			opened, err = repository.OpenWithID(objects, repositoryID)
+			opened, err = repository.OpenWithID(objects, task.Tuning.Keys, repositoryID)
 			return err
 		})
+	}
+	if err == nil && opened.IsEncrypted() {
+		err = task.checkEncryptionVersion()
 	}
 	return opened, addURL(url, err)
 }

@@ -20,7 +20,8 @@ import (
 )
 
 // ReportRepository answers a recovery.Request that has backup_attachment. It blocks, and needs no running node.
-func ReportRepository(ctx context.Context, openStore func(context.Context, string) (objectstore.Store, error), request *recovery.Request,
+func ReportRepository(ctx context.Context, openStore func(context.Context, string) (objectstore.Store, error), keys *objectstore.Keyring,
+	request *recovery.Request,
 ) *recovery.Report {
 	var attachment backuppb.Attachment
 	var objects objectstore.Store
@@ -32,7 +33,7 @@ func ReportRepository(ctx context.Context, openStore func(context.Context, strin
 		objects, err = openStore(ctx, url)
 	}
 	if err == nil {
-		opened, err = repository.OpenWithID(objects, attachment.RepositoryId)
+		opened, err = repository.OpenWithID(objects, keys, attachment.RepositoryId)
 	}
 	if err == nil {
 		ledger, err = opened.LoadLedger()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/env"
 )
@@ -96,7 +97,7 @@ func convertError(err error) *pb.Error {
 	case err == nil:
 		return nil
 	case errors.As(err, &failure):
-	case errors.Is(err, repository.ErrInvalid):
+	case errors.Is(err, repository.ErrInvalid), errors.Is(err, objectstore.ErrMissingKey):
 		failure.Code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 	case errors.Is(err, fs.ErrPermission):
 		failure.Code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +32,7 @@ func newBackupCommand(app *app) *cobra.Command {
 		Long:    "Back the cluster up, and restore it without its purged rows.\n\n" + urlHelp,
 		Example: "  tidemark backup schedule s3://backups/chat\n  tidemark backup restore s3://backups/chat --take-over",
 	}
-	command.AddCommand(newBackupScheduleCommand(app), newBackupRestoreCommand(app),
+	command.AddCommand(newBackupScheduleCommand(app), newBackupRestoreCommand(app), newListKeysCommand(app),
 		newRepositoryCommand(app, "create URL", "Write a base of all keys, and keep the repository's ledger current", app.createBackup),
 		newRepositoryCommand(app, "list URL", "Show the times that a repository can restore", app.listBackups),
 		newRepositoryCommand(app, "verify URL", "Read and check every file of a repository", app.verifyBackups),
@@ -142,6 +144,7 @@ func (app *app) printRepository(repository *pb.Repository) error {
 		printRow(writer, "Repository:", repository.Url)
 		printRow(writer, "Writer:", fmt.Sprint("cluster ", repository.WriterClusterId))
 		printRow(writer, "Schedule:", schedule+", kept for "+formatSeconds(repository.Schedule.GetKeepSeconds()))
+		printRow(writer, "Encrypted:", map[bool]string{true: "yes", false: "no"}[repository.IsEncrypted])
 		if repository.LedgerTimestamp != 0 {
 			printRow(writer, "Ledger:", "complete through "+formatTimestamp(repository.LedgerTimestamp))
 		}
@@ -174,6 +177,7 @@ func (app *app) printStaleSpans(writer io.Writer, spans []*pb.StaleSpan) {
 
 func (app *app) verifyBackups(ctx context.Context, cluster *client.Client, url string) error {
 	printProgress := app.makeProgressLimiter()
+	keyIDs := []string{}
 	for fileCount, pageToken := uint64(0), ""; ; {
 		pageContext, cancel := context.WithTimeout(ctx, max(app.timeout, repositoryTimeout))
 		page, err := cluster.VerifyBackups(pageContext, url, pageToken)
@@ -182,9 +186,14 @@ func (app *app) verifyBackups(ctx context.Context, cluster *client.Client, url s
 			return err
 		}
 		fileCount, pageToken = fileCount+page.VerifiedFileCount, page.NextPageToken
-		if pageToken == "" {
-			return app.printResult(map[string]any{"verified_file_count": fileCount}, func(writer io.Writer) {
+		keyIDs = append(keyIDs, page.KeyIds...)
+		slices.Sort(keyIDs)
+		if keyIDs = slices.Compact(keyIDs); pageToken == "" {
+			return app.printResult(map[string]any{"verified_file_count": fileCount, "key_ids": keyIDs}, func(writer io.Writer) {
 				printRow(writer, "The ledger and "+formatCount(fileCount, "file")+" are intact.")
+				if len(keyIDs) > 0 {
+					printRow(writer, "A restore needs the keys "+strings.Join(keyIDs, ", ")+".")
+				}
 			})
 		}
 		printProgress("%d of %s are verified.", fileCount, formatCount(fileCount+page.RemainingFileCount, "file"))

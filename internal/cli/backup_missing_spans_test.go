@@ -19,7 +19,7 @@ import (
 func expireBases(t *testing.T, url string, startKeys map[string]bool) {
 	store, err := objectstore.Open(t.Context(), url)
 	require.NoError(t, err)
-	opened, err := repository.Open(store)
+	opened, err := repository.Open(store, nil)
 	require.NoError(t, err)
 	ledger, err := opened.LoadLedger()
 	require.NoError(t, err)

@@ -41,6 +41,7 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 	addDuration(&config.Tuning.RepairDelay, "repair-delay", directory.DefaultRepairDelay, "rebuild an unreachable node's replicas elsewhere after this time")
 	config.BackupBytesPerSecond = backup.DefaultBytesPerSecond
 	flags.Var((*sizeFlag)(&config.BackupBytesPerSecond), "backup-rate", "the most that this node reads per second for the bases of backups")
+	flags.Var(new(keyFileFlag), "backup-keys", "a file of keys, one per line, of which the first encrypts a new backup repository")
 	config.SnapshotBytesPerSecond = store.DefaultSnapshotBytesPerSecond
 	flags.Var((*sizeFlag)(&config.SnapshotBytesPerSecond), "snapshot-rate", "the most that this node sends per second to rebuild or move replicas")
 	config.SplitBytes = directory.DefaultSplitBytes
@@ -144,6 +145,9 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 				return newInputError("%w", err)
 			}
 			if config.Credentials, err = app.loadNodeCredentials(config.IsInsecure); err != nil {
+				return err
+			}
+			if config.BackupKeys, err = openKeyring(command.Flag("backup-keys").Value.String(), config.Logger); err != nil {
 				return err
 			}
 			config.Hooks = app.hooks

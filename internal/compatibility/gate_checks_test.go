@@ -26,7 +26,7 @@ func (upgrade *rollingUpgrade) checkAppendToken(isEnabled bool) error {
 	if err != nil {
 		return err
 	}
-	opened, err := repository.Open(store)
+	opened, err := repository.Open(store, nil)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -49,7 +50,9 @@ type Config struct {
 	SnapshotBytesPerSecond int64
 	// BackupBytesPerSecond bounds the keys and values that the node reads for bases. Zero means the default.
 	BackupBytesPerSecond int64
-	Tuning               directory.Tuning
+	// BackupKeys is nil if the node has none.
+	BackupKeys *objectstore.Keyring
+	Tuning     directory.Tuning
 
 	// Credentials is nil for plaintext, which needs a loopback address or IsInsecure.
 	Credentials *security.NodeCredentials

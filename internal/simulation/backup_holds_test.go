@@ -85,7 +85,7 @@ func TestRepositoryWithTheFutureHoldOfAnEarlierReleaseRestores(t *testing.T) {
 			if test.lead != 0 {
 				future = version + uint64(test.lead)
 			}
-			opened, err := repository.Open(source.store)
+			opened, err := repository.Open(source.store, nil)
 			require.NoError(t, err)
 			ledger, err := opened.LoadLedger()
 			require.NoError(t, err)

@@ -178,7 +178,7 @@ func (scenario *scenario) readRepository(files map[string][]byte) *backupModel {
 	if len(files) == 0 {
 		return nil
 	}
-	opened, err := repository.Open(&objectstore.Memory{Files: maps.Clone(files)})
+	opened, err := repository.Open(&objectstore.Memory{Files: maps.Clone(files)}, scenario.backupTuning.Keys)
 	require.NoError(scenario.t, err)
 	model := &backupModel{t: scenario.t}
 	model.Ledger, err = opened.LoadLedger()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -34,9 +36,9 @@ func TestBackupSeeds(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				files := map[string][]byte{}
-				source := startFaultyCluster(t, 2*seed, files, 0)
+				source := startFaultyCluster(t, 2*seed, files, 0, seed%3 == 0)
 				files = source.runBackups(files, seed%2 == 0)
-				target := startFaultyCluster(t, 2*seed+1, files, source.getTime()*drawElement[time.Duration](source.random, 1, 10))
+				target := startFaultyCluster(t, 2*seed+1, files, source.getTime()*drawElement[time.Duration](source.random, 1, 10), seed%3 == 0)
 				target.runRestore(files)
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -53,7 +55,7 @@ func TestBackupSeeds(t *testing.T) {
 	}
 }
 
-func startFaultyCluster(t *testing.T, seed uint64, files map[string][]byte, age time.Duration) *scenario {
+func startFaultyCluster(t *testing.T, seed uint64, files map[string][]byte, age time.Duration, isEncrypted bool) *scenario {
 	profiles := []string{"mixed", "dense", "splits", "commits", "elections", "shards-ahead", "paused-leaders", "merges", "merges"}
 	started := &scenario{t: t, cluster: newCluster(Options{Seed: seed, Profile: profiles[seed%uint64(len(profiles))],
 		Log: getEventWriter()})}
@@ -64,10 +66,23 @@ func startFaultyCluster(t *testing.T, seed uint64, files map[string][]byte, age 
 		}
 		return nil
 	}
+	if isEncrypted {
+		started.useRotatingKeys()
+	}
 	started.world.AdvanceWallTime(age)
 	started.startMachines()
 	started.requireProgress(started.findProblem)
 	return started
+}
+
+// useRotatingKeys makes a cluster that has not started encrypt with one of two keys, which alternate each second.
+func (scenario *scenario) useRotatingKeys() {
+	keys, err := objectstore.NewKeyring(func() ([]objectstore.Key, error) {
+		first := byte(scenario.getTime() / time.Second % 2)
+		return []objectstore.Key{{first}, {1 - first}}, nil
+	}, slog.New(slog.DiscardHandler))
+	require.NoError(scenario.t, err)
+	scenario.backupTuning.Keys = keys
 }
 
 func (scenario *scenario) runFaultsAndHeal() {

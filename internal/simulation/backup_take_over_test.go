@@ -370,7 +370,7 @@ func TestTokenThatAnOlderReleaseHasInheritedFencesNoWriter(t *testing.T) {
 	source := startSource(t)
 	source.createBackup()
 	source.powerOffAll()
-	opened, err := repository.Open(source.store)
+	opened, err := repository.Open(source.store, nil)
 	require.NoError(t, err)
 	ledger, err := opened.LoadLedger()
 	require.NoError(t, err)

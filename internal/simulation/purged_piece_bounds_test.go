@@ -21,7 +21,7 @@ func countPurgedPieceBounds(t *testing.T, isBaseAfterErasure bool) (count int) {
 		require.True(t, source.waitUntil(func() bool { return source.isErased(receipt) }, 3*source.erasureDeadline))
 	}
 	source.createBackup()
-	opened, err := repository.Open(&objectstore.Memory{Files: source.store.Files})
+	opened, err := repository.Open(&objectstore.Memory{Files: source.store.Files}, nil)
 	require.NoError(t, err)
 	runs := source.listBaseRuns()
 	require.NotEmpty(t, runs)

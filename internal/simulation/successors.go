@@ -62,7 +62,7 @@ func (machine *machine) handleRecoveryRequest(request *recovery.Request) *recove
 	case machine.process == nil || machine.process.IsPaused() || machine.process == machine.failedProcess:
 		return nil
 	case len(request.BackupAttachment) > 0:
-		return backup.ReportRepository(context.Background(), cluster.backupTuning.OpenStore, request)
+		return backup.ReportRepository(context.Background(), cluster.backupTuning.OpenStore, cluster.backupTuning.Keys, request)
 	}
 	next, isChanged := machine.recovery.HandleRequest(request, cluster.random.Uint64())
 	if !isChanged && machine.node == nil {

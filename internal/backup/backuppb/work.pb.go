@@ -606,8 +606,10 @@ type WorkRequest struct {
 	Record *RestoreRecord `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
 	// For the last two: the timestamp of the part's holds, or zero.
 	HoldTimestamp uint64 `protobuf:"fixed64,10,opt,name=hold_timestamp,json=holdTimestamp,proto3" json:"hold_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Check that the node would have created the repository in the same way.
+	IsNewRepository bool `protobuf:"varint,11,opt,name=is_new_repository,json=isNewRepository,proto3" json:"is_new_repository,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WorkRequest) Reset() {
@@ -710,12 +712,21 @@ func (x *WorkRequest) GetHoldTimestamp() uint64 {
 	return 0
 }
 
+func (x *WorkRequest) GetIsNewRepository() bool {
+	if x != nil {
+		return x.IsNewRepository
+	}
+	return false
+}
+
 type WorkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The keys that were written or restored, with their sizes.
-	Run           *Run   `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	FirstKey      []byte `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	Run      *Run   `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	FirstKey []byte `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	// The keys that have decrypted the files of this request.
+	KeyIds        []string `protobuf:"bytes,4,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +778,13 @@ func (x *WorkResponse) GetRun() *Run {
 func (x *WorkResponse) GetFirstKey() []byte {
 	if x != nil {
 		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *WorkResponse) GetKeyIds() []string {
+	if x != nil {
+		return x.KeyIds
 	}
 	return nil
 }
@@ -880,7 +898,7 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x13may_have_lost_names\x18\x14 \x01(\bR\x10mayHaveLostNames\x12P\n" +
 	"\x14earlier_lost_periods\x18\x15 \x03(\v2\x1e.tidemark.backup.v1.LostPeriodR\x12earlierLostPeriods\x12\x17\n" +
 	"\aplan_id\x18\x1e \x01(\x06R\x06planId\x12&\n" +
-	"\x0fplan_page_count\x18\x1f \x01(\rR\rplanPageCount\"\xf9\x03\n" +
+	"\x0fplan_page_count\x18\x1f \x01(\rR\rplanPageCount\"\xa5\x04\n" +
 	"\vWorkRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12#\n" +
 	"\rrepository_id\x18\x02 \x01(\x06R\frepositoryId\x126\n" +
@@ -893,11 +911,13 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\frestore_rows\x18\b \x01(\v2\x1f.tidemark.backup.v1.RestorePartR\vrestoreRows\x129\n" +
 	"\x06record\x18\t \x01(\v2!.tidemark.backup.v1.RestoreRecordR\x06record\x12%\n" +
 	"\x0ehold_timestamp\x18\n" +
-	" \x01(\x06R\rholdTimestamp\"\x80\x01\n" +
+	" \x01(\x06R\rholdTimestamp\x12*\n" +
+	"\x11is_new_repository\x18\v \x01(\bR\x0fisNewRepository\"\x99\x01\n" +
 	"\fWorkResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12)\n" +
 	"\x03run\x18\x02 \x01(\v2\x17.tidemark.backup.v1.RunR\x03run\x12\x1b\n" +
-	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\"h\n" +
+	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x17\n" +
+	"\akey_ids\x18\x04 \x03(\tR\x06keyIds\"h\n" +
 	"\x0eChangeProgress\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x06R\fattachmentId\x121\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x19.tidemark.backup.v1.PieceR\x06piecesB6Z4github.com/wilvane/tidemark/internal/backup/backuppbb\x06proto3"

@@ -70,9 +70,9 @@ func (repository *Repository) examineStream(stream Stream, cutoff hlc.Timestamp,
 		expiry.Sequence = objectstore.Unlimited
 	case last.Sequence == 0:
 		return nil
-	default: // If the file is damaged, the catalog overstates the coverage, and a restore fails at the missing piece.
+	default: // If the file is unreadable, the catalog overstates the coverage, and a restore fails at the missing piece.
 		file, err := repository.OpenDataFile(last, false)
-		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, fs.ErrPermission) {
+		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, objectstore.ErrMissingKey) {
 			return err
 		}
 		for _, piece := range file.Pieces {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minlz"
+
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 )
 
 const (
@@ -95,7 +97,9 @@ func computeChecksum(data []byte, name string) uint64 {
 
 // decodeHeader returns where the payload begins in the file that starts with data.
 func decodeHeader(data []byte) (payloadOffset int, _ error) {
-	if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
+	if objectstore.IsEncrypted(data) {
+		return 0, errEncrypted
+	} else if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
 		return 0, errors.New("it is truncated, or not Tidemark's")
 	}
 	if version := binary.LittleEndian.Uint32(data[versionOffset:]); version != formatVersion {

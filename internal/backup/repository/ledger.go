@@ -239,7 +239,7 @@ func (ledger *Ledger) writeCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	return ledger.removeGarbage()
+	return cmp.Or(ledger.removeGarbage(), ledger.rotateMarkerKey())
 }
 
 // removeGarbage removes what the segments up to the checkpoint have introduced, and it does not reference. No later

@@ -42,7 +42,7 @@ func TestLoadReadsTheSegmentsThroughTheHeadConcurrently(t *testing.T) {
 	}
 	writer.memory.Files[headName] = oldHead // The last append has not replaced it.
 	store := &sequentialReadCounter{Memory: writer.memory}
-	opened, err := Open(store)
+	opened, err := Open(store, nil)
 	require.NoError(t, err)
 	ledger, err := opened.LoadLedger()
 	require.NoError(t, err)
@@ -80,7 +80,7 @@ func TestLoadFinishesIfTheWriterAppendsDuringEachRoundTrip(t *testing.T) {
 		require.NoError(t, writer.AppendSegment(segment, writer.State.Sequence, checkpointInterval))
 	}
 	appendSegment()
-	opened, err := Open(&advancingStore{Memory: writer.memory, appendSegment: appendSegment})
+	opened, err := Open(&advancingStore{Memory: writer.memory, appendSegment: appendSegment}, nil)
 	require.NoError(t, err)
 	ledger, err := opened.LoadLedger()
 	require.NoError(t, err)

@@ -35,15 +35,20 @@ type Repository struct {
 	marker *backuppb.Marker
 }
 
-// Open returns the repository in store.
-func Open(store objectstore.Store) (*Repository, error) {
+// Open returns the repository in store. keys may be nil, unless that is encrypted.
+func Open(store objectstore.Store, keys *objectstore.Keyring) (*Repository, error) {
 	repository := &Repository{store: store, marker: new(backuppb.Marker)}
-	return repository, repository.readMessage(markerName, repository.marker)
+	err := repository.readMessage(markerName, repository.marker)
+	if errors.Is(err, errEncrypted) {
+		repository.store = objectstore.NewEncrypted(store, keys)
+		err = repository.readMessage(markerName, repository.marker)
+	}
+	return repository, err
 }
 
 // OpenWithID is Open for a repository that must have repositoryID, unless that is zero.
-func OpenWithID(store objectstore.Store, repositoryID uint64) (*Repository, error) {
-	opened, err := Open(store)
+func OpenWithID(store objectstore.Store, keys *objectstore.Keyring, repositoryID uint64) (*Repository, error) {
+	opened, err := Open(store, keys)
 	if repositoryID == 0 { // The location of a known repository may return after an outage.
 		err = convertLocationError(err)
 	} else if err == nil && opened.GetID() != repositoryID {
@@ -60,9 +65,9 @@ func convertLocationError(err error) error {
 	return err
 }
 
-// Initialize is Open, but first writes marker if the store is empty. It refuses a store that cannot fence a writer,
-// or keeps removed files.
-func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, error) {
+// Initialize is Open, but first writes marker if the store is empty, encrypted unless keys is nil. It refuses a store that
+// cannot fence a writer, or keeps removed files.
+func Initialize(store objectstore.Store, keys *objectstore.Keyring, marker *backuppb.Marker) (*Repository, error) {
 	names, err := store.ListDirectory("", "", objectstore.Unlimited)
 	if err != nil {
 		return nil, convertLocationError(err)
@@ -73,15 +78,19 @@ func Initialize(store objectstore.Store, marker *backuppb.Marker) (*Repository, 
 		if len(names) > 0 {
 			return nil, fmt.Errorf("%w: it has no file %s, and is not empty: it contains %q", ErrInvalid, markerName, names[0])
 		}
-		if err := (&Repository{store, marker}).writeMessage(markerName, marker, store.CreateFile); err != nil &&
-			!errors.Is(err, fs.ErrExist) {
+		created := &Repository{store, marker}
+		if keys != nil {
+			created.store = objectstore.NewEncrypted(store, keys)
+		}
+		if err := created.writeMessage(markerName, marker, created.store.CreateFile); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}
-	repository, err := Open(store)
+	repository, err := Open(store, keys)
 	if err != nil {
 		return nil, err
 	}
+	store = repository.store
 	if err = repository.writeMessage(markerName, repository.marker, store.CreateFile); err == nil {
 		return nil, fmt.Errorf("%w: its server ignores If-None-Match, without which no writer can be fenced", ErrInvalid)
 	} else if !errors.Is(err, fs.ErrExist) {
@@ -131,6 +140,8 @@ func (repository *Repository) readRange(name string, offset, byteCount int) ([]b
 	data, err := repository.store.ReadFile(name, int64(offset), int64(byteCount))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newInvalidError(name, fs.ErrNotExist)
+	} else if errors.Is(err, objectstore.ErrCorrupt) {
+		return nil, newInvalidError(name, err)
 	}
 	return data, err
 }

@@ -33,7 +33,7 @@ type testWriter struct {
 
 func newTestWriter(t *testing.T) *testWriter {
 	memory := &objectstore.Memory{Files: map[string][]byte{}}
-	opened, err := Initialize(memory, &backuppb.Marker{RepositoryId: 7, FirstWriterClusterId: firstWriterID})
+	opened, err := Initialize(memory, nil, &backuppb.Marker{RepositoryId: 7, FirstWriterClusterId: firstWriterID})
 	require.NoError(t, err)
 	ledger, err := opened.LoadLedger()
 	require.NoError(t, err)
@@ -189,7 +189,7 @@ func TestBasesExpireByTheirEndAndChangesByTheirStart(t *testing.T) {
 }
 
 func readAllFiles(store objectstore.Store) error {
-	opened, err := Open(store)
+	opened, err := Open(store, nil)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 		return nil, pb.NewInvalidError("run 'tidemark recover' with the command of release %s or later: %v", version.Release, err)
 	}
 	if len(request.BackupAttachment) > 0 {
-		return backup.ReportRepository(ctx, objectstore.Open, request), nil
+		return backup.ReportRepository(ctx, objectstore.Open, server.options.BackupKeys, request), nil
 	}
 	report, err := service.handleRequest(request)
 	if report == nil && err == nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/objectstore"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/recipient"
@@ -23,6 +24,8 @@ type Options struct {
 	// SplitKeys are used only by the node that creates a cluster.
 	SplitKeys  [][]byte
 	MaxVersion uint32
+	// BackupKeys may be nil.
+	BackupKeys *objectstore.Keyring
 	// Fail ends the node with an error, or restarts it if that is ErrRestart.
 	Fail func(error)
 }
