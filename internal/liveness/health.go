@@ -49,6 +49,9 @@ var (
 // maxExcessTime is long enough for a node that only has too many leaderships to shed some.
 const maxExcessTime = 4 * time.Second
 
+// maxIdleSymptomTime outlasts the probation of a first and a second episode.
+const maxIdleSymptomTime = 3 * Probation
+
 // diskDelayLifetime is for how many times its own length a disk delay remains a reference for the peers. Long delays recur
 // at long intervals, so among equally slow nodes the last ones to have had one would otherwise appear to be the only ones.
 const diskDelayLifetime = 8
@@ -72,6 +75,10 @@ type health struct {
 	loop, disk estimator
 	// unexplainedLoop follows Sample.LoopDelay.
 	unexplainedLoop estimator
+	// recentRoundTrip is that of the median link.
+	recentRoundTrip time.Duration
+	// idleSymptomTime is for how long a symptom has been withheld.
+	idleSymptomTime time.Duration
 	// excessTime grows while a latency is above slowLimit, and otherwise falls.
 	excessTime time.Duration
 	// stalledTickCount is the number of ticks for which a stalled round trip still restricts the node.
@@ -161,7 +168,22 @@ func (monitor *Monitor) updateHealth(stall time.Duration, sample Sample) Restric
 		isAboveLimit = isAboveLimit || symptom != 0 || hasReference && limit.isExceeded(latency.sustained, reference)
 	}
 	monitor.updateSlowness(isAboveLimit, symptom)
-	return health.symptoms | monitor.detectStalls(commonStall)
+	return monitor.filterIdleSymptoms() | monitor.detectStalls(commonStall)
+}
+
+// filterIdleSymptoms withholds the slow loop or disk of a leader without requests, for up to maxIdleSymptomTime.
+// The restriction would move all of its leaderships, and no client would gain.
+func (monitor *Monitor) filterIdleSymptoms() Restriction {
+	health, load := &monitor.health, &monitor.health.report.load
+	if health.symptoms&(RestrictionSlowLoop|RestrictionSlowDisk) == 0 {
+		health.idleSymptomTime = 0
+	} else if load.LeaderCount > 0 && load.RequestRate < 1 && health.idleSymptomTime < maxIdleSymptomTime {
+		health.idleSymptomTime += HeartbeatInterval
+		return 0
+	} else {
+		health.idleSymptomTime = maxIdleSymptomTime
+	}
+	return health.symptoms
 }
 
 // findReferenceLatency returns the upper median of the recent latencies of this node and its live peers.

@@ -195,3 +195,50 @@ func TestBackgroundSyncsBesideIdleDisksMakeNoNodeSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleLeaderIsDegradedOnlyAfterALongTimeOrARequest(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, maxIdleSymptomTime} {
+		runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+			load := Load{LeaderCount: 100, Capacity: 1}
+			nodes[1].SetLoadSource(func() Load { return load })
+			slowDown(world, nodes, 1, RestrictionSlowDisk)
+			world.RunFor(10 * time.Second)
+			require.True(t, nodes[2].CanLead(1) && nodes[2].IsSlow(1))
+			if delay < maxIdleSymptomTime {
+				load.RequestRate = 5
+			}
+			world.RunFor(delay)
+			require.True(t, nodes[2].IsDegraded(1))
+		})
+	}
+}
+
+func TestFailureAfterAStallOfOtherNodesIsDetectedPromptly(t *testing.T) {
+	for _, nodeCount := range []int{5, 15} {
+		runSeeds(t, nodeCount, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+			for _, node := range nodes[1:4] {
+				node.process.Pause()
+				world.Schedule(time.Second, node.process.Resume)
+			}
+			world.RunFor(2 * time.Second)
+			require.Greater(t, nodes[1].GetTimeout(), 3*Timeout)
+			nodes[4].process.Pause()
+			world.RunFor(400 * time.Millisecond)
+			for _, node := range nodes[1:4] {
+				require.False(t, node.IsLive(4))
+			}
+		})
+	}
+}
+
+func TestHeartbeatOfTheLastReleaseHasNoUtilization(t *testing.T) {
+	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, Claim: 7, IsCatchingUp: true}
+	encoded := heartbeat{report: healthReport{load: Load{LeaderReport: expected}}, unreachedNodes: []identity.NodeID{3}}.appendEncoded(nil)
+	current, isValid := decodeHeartbeat(encoded)
+	require.True(t, isValid)
+	require.Equal(t, expected, current.report.load.LeaderReport)
+	encoded[0] = 0
+	previous, isValid := decodeHeartbeat(encoded[:len(encoded)-leaderReportBytes])
+	require.True(t, isValid)
+	require.Equal(t, LeaderReport{Utilization: -1}, previous.report.load.LeaderReport)
+}

@@ -27,7 +27,7 @@ type links struct {
 // SetOutageCallback sets a callback that runs every outageInterval while some peer has been down for linkChangeDelay.
 func (monitor *Monitor) SetOutageCallback(callback func()) { monitor.links.outageCallback = callback }
 
-func (monitor *Monitor) updateLinks() {
+func (monitor *Monitor) updateUnreachedNodes() {
 	links, now := &monitor.links, monitor.getActiveTime()
 	links.unreachedNodes = links.unreachedNodes[:0]
 	for _, state := range monitor.sortedPeers {
@@ -35,6 +35,11 @@ func (monitor *Monitor) updateLinks() {
 			links.unreachedNodes = append(links.unreachedNodes, state.node)
 		}
 	}
+}
+
+func (monitor *Monitor) updateLinks() {
+	links, now := &monitor.links, monitor.getActiveTime()
+	monitor.updateUnreachedNodes()
 	if links.outageCallback != nil && now >= links.nextOutageTime && slices.ContainsFunc(links.unreachedNodes, monitor.HasOutage) {
 		links.nextOutageTime = now + outageInterval
 		links.outageCallback()

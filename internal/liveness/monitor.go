@@ -310,17 +310,21 @@ func (monitor *Monitor) runTick() {
 // that all followers of a failed leader notice at the same time.
 func (monitor *Monitor) expirePeers() {
 	tickDelay := monitor.nextTickTime - monitor.options.Loop.GetMonotonicTime()
-	delay := tickDelay
+	delay, downCount := tickDelay, monitor.stats.DownEventCount
 	for _, state := range monitor.sortedPeers {
 		if state.watchCount == 0 || !state.isLive {
 			continue
 		}
-		if remaining := monitor.getRemainingTime(state, monitor.stats.Timeout); remaining > 0 {
+		if remaining := monitor.getRemainingTime(state, monitor.getPeerTimeout(state)); remaining > 0 {
 			delay = min(delay, remaining)
 		} else {
 			monitor.setLive(state, false)
 			monitor.sendHeartbeat(state, false) // The peer may still hear this node.
 		}
+	}
+	if monitor.stats.DownEventCount != downCount && slices.ContainsFunc(monitor.sortedPeers, (*peer).hasStalled) {
+		monitor.updateUnreachedNodes() // Those peers wait for a second opinion.
+		monitor.sendHeartbeats()
 	}
 	if delay < tickDelay {
 		monitor.options.Loop.Schedule(delay, monitor.expirePeers)
@@ -477,6 +481,9 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 			state.failures.recordRecovery(monitor.getUptime(), !state.isStarting && !hadOutage)
 		}
 		state.isStarting, state.isStartPlanned = false, false
+	}
+	if monitor.stats.Timeout > Timeout && slices.ContainsFunc(message.unreachedNodes, monitor.isOverdue) {
+		monitor.expirePeers()
 	}
 }
 

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -26,8 +27,34 @@ func (monitor *Monitor) updateTimeout(roundTrip estimate) (commonStall time.Dura
 	stall := monitor.health.report.stall
 	commonStall = monitor.findCommonValue(stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })
 	monitor.stats.RoundTrip = roundTrip.sustained
-	monitor.stats.Timeout = max(Timeout, 2*HeartbeatInterval+toleranceFactor*max(min(stall, commonStall), roundTrip.recent))
+	monitor.stats.Timeout = computeTimeout(max(min(stall, commonStall), roundTrip.recent))
+	monitor.health.recentRoundTrip = roundTrip.recent
 	return commonStall
+}
+
+func computeTimeout(delay time.Duration) time.Duration {
+	return max(Timeout, 2*HeartbeatInterval+toleranceFactor*delay)
+}
+
+// hasStalled reports whether the peer's timeout may be above Timeout.
+func (state *peer) hasStalled() bool {
+	return state.isLive && computeTimeout(state.report.stall) > Timeout
+}
+
+// getPeerTimeout returns the silence after which a peer is down. Once another node has lost it too, only the peer's
+// own stalls excuse it. Otherwise an election would wait for the timeout of each voter that has stalled.
+func (monitor *Monitor) getPeerTimeout(state *peer) time.Duration {
+	hasLostPeer := func(other *peer) bool { return other.isLive && slices.Contains(other.unreachedNodes, state.node) }
+	if monitor.stats.Timeout == Timeout || !slices.ContainsFunc(monitor.sortedPeers, hasLostPeer) {
+		return monitor.stats.Timeout
+	}
+	return min(monitor.stats.Timeout, computeTimeout(max(state.report.stall, monitor.health.recentRoundTrip)))
+}
+
+// isOverdue reports whether node counts as live, but has exceeded its timeout.
+func (monitor *Monitor) isOverdue(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && state.isLive && monitor.getRemainingTime(state, monitor.getPeerTimeout(state)) <= 0
 }
 
 // detectStalls returns the symptoms of a sync or a round trip that has taken as long as a silent loop may.
