@@ -62,6 +62,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [One failure detector per pair of nodes](failure-detector.md)
 - [Degraded nodes](degraded-nodes.md)
 - [Leadership by capacity and latency](leader-share.md)
+- [One leadership controller, and a primary per cell](leadership-controller.md)
 - [Relays around a failed link](relays.md)
 
 ## Restarts, old disks and splits

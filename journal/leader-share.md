@@ -1,5 +1,7 @@
 # Leadership by capacity and latency
 
+[One controller](leadership-controller.md) has replaced the shares.
+
 ## Problem
 
 A node was either healthy or [degraded](degraded-nodes.md), and all healthy nodes got equally many requests.

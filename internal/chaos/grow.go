@@ -56,14 +56,14 @@ func (harness *Harness) checkBalance() {
 		return
 	}
 	balancedCount := 0
-	elapsed := harness.WaitUntil("bytes and leader load are balanced", placementTimeout/2, func() error {
+	elapsed := harness.WaitUntil("bytes and request load are balanced", placementTimeout/2, func() error {
 		byteRatio, loadRatio, shardCount := harness.measureImbalance()
-		harness.PrintProgress("%d shards; the highest node has %.2f times the mean bytes and %.2f times the mean leader load", shardCount, byteRatio, loadRatio)
+		harness.PrintProgress("%d shards; the highest node has %.2f times the mean bytes and %.2f times the mean request load", shardCount, byteRatio, loadRatio)
 		if balancedCount++; max(byteRatio, loadRatio) > maxImbalance {
 			balancedCount = 0
 		}
 		if balancedCount < 2 {
-			return fmt.Errorf("bytes are at %.2f and leader load at %.2f times the mean", byteRatio, loadRatio)
+			return fmt.Errorf("bytes are at %.2f and request load at %.2f times the mean", byteRatio, loadRatio)
 		}
 		return nil
 	})
@@ -72,10 +72,10 @@ func (harness *Harness) checkBalance() {
 	harness.RecordMetric(prefix+"settle_seconds", elapsed.Seconds())
 	harness.RecordMetric(prefix+"shard_count", float64(shardCount))
 	harness.ExpectAtMost(prefix+"highest_to_mean_bytes", byteRatio, maxImbalance)
-	harness.ExpectAtMost(prefix+"highest_to_mean_leader_load", loadRatio, maxImbalance)
+	harness.ExpectAtMost(prefix+"highest_to_mean_request_load", loadRatio, maxImbalance)
 }
 
-// measureImbalance returns the highest node's bytes and requests as a leader, each divided by the
+// measureImbalance returns the highest node's bytes, and requests to the shards of which it has a replica, each divided by the
 // mean. It counts requests itself, and does not use the rates that balancing acts on.
 func (harness *Harness) measureImbalance() (byteRatio, loadRatio float64, shardCount int) {
 	const interval = 5 * time.Second
@@ -89,15 +89,23 @@ func (harness *Harness) measureImbalance() (byteRatio, loadRatio float64, shardC
 	}
 	harness.Sleep(interval)
 	var totalBytes, highestBytes, totalLoad, highestLoad uint64
+	shardLoads, shardIDs := map[uint64]uint64{}, make([][]uint64, len(nodes))
 	for index, node := range nodes {
 		status := harness.GetNodeStatus(node)
-		var load uint64
 		for _, replica := range status.Replicas {
-			load += replica.RequestCount - min(replica.RequestCount, earlierCounts[index][replica.Route.Shard.Id])
+			id := replica.Route.Shard.Id
+			shardLoads[id] += replica.RequestCount - min(replica.RequestCount, earlierCounts[index][id])
+			shardIDs[index] = append(shardIDs[index], id)
 		}
 		totalBytes, highestBytes = totalBytes+status.StoredBytes, max(highestBytes, status.StoredBytes)
-		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)
 		shardCount += int(status.LeaderCount)
+	}
+	for _, ids := range shardIDs {
+		var load uint64
+		for _, id := range ids {
+			load += shardLoads[id]
+		}
+		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)
 	}
 	nodeCount := float64(len(nodes))
 	return float64(highestBytes) * nodeCount / float64(totalBytes), float64(highestLoad) * nodeCount / float64(totalLoad), shardCount

@@ -1,0 +1,1 @@
+# One leadership controller, and a primary per cell
