@@ -65,7 +65,7 @@ func (checkpoint *Checkpoint) Publish() (err error) {
 		return ErrClosed
 	}
 	builder, flushed, err := checkpoint.flushBuffers(view.version, checkpoint.spanLimit)
-	defer builder.releaseTable()
+	defer builder.releaseTables()
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*t
 		builder.expectedBytes += buffer.rawBytes / 2
 	}
 	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
-	flushed, err := builder.buildTable(openGarbageFilter(input, checkpoint.deleteThreshold, base.tables), checkpoint.tree.isClosed.Load)
+	flushed, err := builder.buildTables(openGarbageFilter(input, checkpoint.deleteThreshold, base.tables), checkpoint.tree.isClosed.Load)
 	for _, live := range flushed {
 		engine.flushedBytes.Add(live.file.FileBytes)
 	}

@@ -14,9 +14,9 @@ func TestMergeOfLargeValuesTakesFewTables(t *testing.T) {
 		current := &version{record: &manifestpb.Checkpoint{}}
 		for index := range 40 {
 			file := &tableFile{Table: &table.Table{FileBytes: 1 << 20, Properties: table.Properties{MinTimestamp: 1, EntryCount: 10, RawBytes: 10 * entryBytes}}}
-			current.tables = append(current.tables, liveTable{file: file, spanBytes: int64(1000 + max(index-20, 21-index))})
+			current.tables = append(current.tables, liveTable{file: file, runID: uint64(index), spanBytes: int64(1000 + max(index-20, 21-index))})
 		}
-		inputs, _ := current.selectInputs(PlanOptions{})
+		inputs := current.selectMerge(PlanOptions{}).inputs
 		require.Equal(t, current.tables[min(17, 40-expectedCount):][:expectedCount], inputs, "entries of %d bytes", entryBytes)
 	}
 }

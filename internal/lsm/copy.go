@@ -137,14 +137,16 @@ func (tree *Tree) HasKeysPastEnd() bool { return len(tree.listTablesPastEnd()) >
 
 // RemoveKeysPastEnd rewrites the tables that have keys past the tree's end. Another tree may have deleted and erased those since a split.
 func (tree *Tree) RemoveKeysPastEnd() error {
-	compaction := &Compaction{tree: tree, splitCount: tree.splitCount.Load(), inputs: tree.listTablesPastEnd()}
-	if len(compaction.inputs) == 0 {
-		return nil
+	splitCount := tree.splitCount.Load()
+	for _, live := range tree.listTablesPastEnd() {
+		if err := (&Compaction{tree: tree, splitCount: splitCount, kind: rewritesTable, inputs: []liveTable{live}}).Run(); err != nil {
+			return err
+		}
 	}
-	if err := compaction.Run(); err != nil || !tree.HasKeysPastEnd() {
-		return err
+	if tree.HasKeysPastEnd() {
+		return ErrKeysPastEnd
 	}
-	return ErrKeysPastEnd
+	return nil
 }
 
 // ExtendSpan checkpoints the tree as spec, whose span has a higher end. The added keys are empty. It has the contract of Split,

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -46,6 +47,8 @@ type SizeEstimate struct {
 	chunks     chunkList
 	references []recordReference
 	sampler    *table.Sampler
+	// mergedEnd is liveTable.getMergedEnd of the table of sampler.
+	mergedEnd []byte
 
 	pageBytes int
 	byteCount float64
@@ -98,6 +101,7 @@ func (estimate *SizeEstimate) beginSource() {
 		return
 	}
 	source := estimate.tables[0].file
+	estimate.mergedEnd = estimate.tables[0].getMergedEnd()
 	blockCount := max(int(source.RawBytes*samplesPerLimit/estimate.query.LimitBytes), minSampledBlockCount)
 	estimate.sampler, estimate.tables = source.NewSampler(estimate.query.Spans, blockCount), estimate.tables[1:]
 }
@@ -112,7 +116,7 @@ func (estimate *SizeEstimate) readBlock() {
 func (estimate *SizeEstimate) addEntry(entry *table.Entry, weight float64) bool {
 	estimate.pageBytes += entry.GetRecordSize()
 	origin, spans := entry.GetOrigin(), estimate.query.Spans
-	if !tombstone.CoversVersion(estimate.query.Cutoff, origin) || entry.IsDelete {
+	if !tombstone.CoversVersion(estimate.query.Cutoff, origin) || entry.IsDelete || bytes.Compare(entry.Key, estimate.mergedEnd) < 0 {
 		return true
 	}
 	index := sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(entry.Key) })

@@ -62,6 +62,8 @@ type Options struct {
 	PageWorkLimit int
 	// MinRevisedBytes is the size from which an erasure may replace single blocks of a table.
 	MinRevisedBytes int64
+	// MaxTableBytes bounds a table's file, unless the versions of one key exceed it. It needs EnableBoundedTables.
+	MaxTableBytes int64
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -86,6 +88,10 @@ type Engine struct {
 	visibilityBudget *membudget.Budget
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
+	lastRunID atomic.Uint64
+	// These decide getMaxTableBytes.
+	boundsTables         atomic.Bool
+	compactionSpaceBytes atomic.Int64
 
 	mutex sync.Mutex
 	// trees holds each shard's latest tree, open or closed.
@@ -144,6 +150,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	options.PageWorkLimit = cmp.Or(options.PageWorkLimit, defaultPageWorkLimit)
 	options.VisibilityBytes = cmp.Or(options.VisibilityBytes, defaultVisibilityBytes)
 	options.MinRevisedBytes = cmp.Or(options.MinRevisedBytes, defaultMinRevisedBytes)
+	options.MaxTableBytes = cmp.Or(options.MaxTableBytes, defaultMaxTableBytes)
 	if options.SubmitTask == nil {
 		options.SubmitTask = func(task func()) { task() }
 	}
@@ -240,21 +247,9 @@ func (set *fileSet) raiseWatermark(file *tableFile, erasedThrough hlc.Timestamp)
 }
 
 func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) {
-	var tables []liveTable
-	for _, reference := range record.Tables {
-		file := engine.files.addRecoveredFile(table.Number(reference.Number), hlc.Timestamp(record.ErasedThrough))
-		tables = append(tables, liveTable{file: file, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
-	}
-	// A file without the expected ID may hold rows of any age, so the checkpoint's watermark does not apply to it.
-	var openError error
-	for index, live := range tables {
-		err := engine.openReferencedTable(live.file, record.Tables[index])
-		if openError = cmp.Or(openError, err); err == nil {
-			engine.files.raiseWatermark(live.file, hlc.Timestamp(record.ErasedThrough))
-		}
-	}
-	if openError != nil {
-		return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, openError)
+	tables, err := engine.openTables(record)
+	if err != nil {
+		return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
 	}
 	var tombstones []tombstone.Tombstone
 	for _, batch := range record.TombstoneBatches {
@@ -270,23 +265,6 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 		return candidate.Commit <= hlc.Timestamp(record.TombstonesDroppedThrough)
 	})
 	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
-}
-
-// openReferencedTable opens file unless it is open, and checks that it is the table that a checkpoint names.
-func (engine *Engine) openReferencedTable(file *tableFile, reference *manifestpb.Table) (err error) {
-	wasOpen := file.Table != nil
-	if !wasOpen {
-		file.Table, err = engine.tables.OpenRevision(file.number, int64(reference.Length))
-	}
-	switch {
-	case err != nil:
-		return err
-	case file.ID != table.ID(reference.Id):
-		return fmt.Errorf("%w: table %d has ID %#x, but the manifest expects %#x", ErrCorruption, file.number, file.ID, reference.Id)
-	case wasOpen:
-		return nil
-	}
-	return engine.files.recoverRevisions(file)
 }
 
 func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {
@@ -402,8 +380,8 @@ type EngineStats struct {
 	table.Stats
 	// BufferBytes is the memory of all write buffers, including those being flushed.
 	BufferBytes int64
-	// TableBytes and TableCount cover the tables of the open trees.
-	TableBytes, TableCount, TombstoneCount int64
+	// TableBytes, TableCount and RunCount cover the tables of the open trees.
+	TableBytes, TableCount, RunCount, TombstoneCount int64
 	// FlushedBytes and CompactedBytes count the table bytes written since Open.
 	FlushedBytes, CompactedBytes     int64
 	CheckpointCount, CompactionCount int64
@@ -440,6 +418,7 @@ func (engine *Engine) GetStats() EngineStats {
 		treeStats := tree.GetStats()
 		stats.TableBytes += treeStats.TableBytes
 		stats.TableCount += int64(treeStats.TableCount)
+		stats.RunCount += int64(treeStats.RunCount)
 		stats.TombstoneCount += int64(treeStats.TombstoneCount)
 	}
 	return stats

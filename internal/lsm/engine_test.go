@@ -278,7 +278,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 
 // Every release must read these directories. A new format gets a new one.
 func TestGoldenDirectoriesOpen(t *testing.T) {
-	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5", "format-5-origins"} {
+	for _, name := range []string{"format-1", "format-2", "format-3", "format-4", "format-5", "format-5-origins", "format-5-runs"} {
 		t.Run(name, func(t *testing.T) { checkGoldenDirectory(t, filepath.Join("testdata", name)) })
 	}
 }
@@ -287,12 +287,13 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 	keys := makeNumberedKeys(600)
 	if _, err := os.Stat(golden); *writesGolden && err != nil {
 		shard := &fixture{t: t}
-		engine, _, err := Open(Options{FS: osfs.New(), Directory: golden})
+		engine, _, err := Open(Options{FS: osfs.New(), Directory: golden, MaxTableBytes: 4 << 10})
 		require.NoError(t, err)
 		trees, err := engine.CreateTrees([]TreeSpec{{ShardID: 1, ReplicaID: 1}})
 		require.NoError(t, err)
 		shard.engine, shard.Tree = engine, trees[0]
 		shard.EnableIndexedOrigins()
+		engine.EnableBoundedTables()
 		shard.putKeys(10, slices.Concat([]string{"a", "b", "c", "x"}, keys)...)
 		shard.publishCheckpoint(0)
 		shard.Put([]byte("a"), []byte("a@tie"), 10, tombstone.RequestID{ClientID: 1, Sequence: 2, Timestamp: 3})
@@ -302,7 +303,7 @@ func checkGoldenDirectory(t *testing.T, golden string) {
 		shard.SetDeleteThreshold(3)
 		shard.publishCheckpoint(5)
 		shard.splitAt("m", 5)
-		shard.compactTables(1)
+		shard.interruptMerge(1)
 		require.NoError(t, engine.Close())
 	}
 	directory := t.TempDir()

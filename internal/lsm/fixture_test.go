@@ -40,6 +40,7 @@ func (shard *fixture) openEngine() (recovered []Recovered) {
 	shard.options.FS, shard.options.Directory = shard.fs, testDirectory
 	shard.engine, recovered, err = Open(shard.options)
 	require.NoError(shard.t, err)
+	shard.engine.EnableBoundedTables()
 	return recovered
 }
 

@@ -16,6 +16,8 @@ type garbageFilter struct {
 	threshold hlc.Timestamp
 	// Point deletes at or below settledThrough are dropped: no load needs them, and every older version is in the merge.
 	settledThrough hlc.Timestamp
+	// Loaded versions at or below movableThrough, which is at most settledThrough, may be rewritten.
+	movableThrough hlc.Timestamp
 	// shadowsPuts is true if key has had a version at or below the threshold, and shadowsDeletes if one of those
 	// was not loaded. A tombstone can hide a loaded version and not the point delete below it.
 	key                         []byte
@@ -31,7 +33,7 @@ type garbageFilter struct {
 func openGarbageFilter(input mergeInput, deleteThreshold hlc.Timestamp, otherTables []liveTable) *garbageFilter {
 	input.mode = table.ModeBulk
 	settledThrough := min(deleteThreshold, getMinTimestamp(otherTables).Add(-1))
-	return &garbageFilter{merger: openMerger(&input), threshold: input.timestamp, settledThrough: settledThrough}
+	return &garbageFilter{merger: openMerger(&input), threshold: input.timestamp, settledThrough: settledThrough, movableThrough: settledThrough}
 }
 
 func (filter *garbageFilter) nextEntry() *table.Entry {
@@ -39,11 +41,17 @@ func (filter *garbageFilter) nextEntry() *table.Entry {
 	for entry != nil && !filter.keepEntry(entry) {
 		entry = filter.merger.nextEntry()
 	}
-	if entry != nil && filter.isRewritable(entry) {
+	if entry != nil && filter.isRewritable(entry) && !filter.isWitnessEntry() {
 		filter.rewritten = table.Entry{Key: entry.Key, Value: entry.Value, Timestamp: entry.LoadedOrigin}
 		return &filter.rewritten
 	}
 	return entry
+}
+
+// isWitnessEntry reports whether the last entry stays in its table, so that the caller must omit it.
+func (filter *garbageFilter) isWitnessEntry() bool {
+	run := filter.sources[0].run
+	return run != nil && run.isWitness
 }
 
 // keepEntry takes the entries that no tombstone hides, in order, and reports whether entry is needed.
@@ -61,7 +69,7 @@ func (filter *garbageFilter) keepEntry(entry *table.Entry) bool {
 // isRewritable reports whether a kept entry is a loaded version below which no version remains, and whose origin no
 // earlier tombstone covers.
 func (filter *garbageFilter) isRewritable(entry *table.Entry) bool {
-	return entry.IsLoaded() && entry.Timestamp <= filter.settledThrough && !filter.tombstones.IsCovered(entry.Key, entry.LoadedOrigin) &&
+	return entry.IsLoaded() && entry.Timestamp <= filter.movableThrough && !filter.tombstones.IsCovered(entry.Key, entry.LoadedOrigin) &&
 		!filter.isUnmoved(entry.Key)
 }
 

@@ -115,7 +115,8 @@ func TestErasureFindsOneRowOfALargeTableOrFails(t *testing.T) {
 			for failedRead := 1; shard.GetErasedThrough() < 30; failedRead++ {
 				readCount := 0
 				shard.fs.SetInjector(func(operation memfs.Operation, _ string) error {
-					if operation == memfs.OperationRead && shard.GetErasedThrough() < 30 { // Reclaim repeats what follows the commit.
+					if operation == memfs.OperationRead && shard.engine.files.removalMutex.TryLock() { // Reclaim repeats a trim.
+						shard.engine.files.removalMutex.Unlock()
 						if readCount++; readCount == failedRead {
 							return memfs.ErrInjected
 						}

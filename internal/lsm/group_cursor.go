@@ -100,6 +100,7 @@ func (cursor *groupCursor) Next() *table.Entry {
 func (cursor *groupCursor) enterGroup() *table.Entry {
 	group := &cursor.group
 	since, through := max(group.FirstCommit-1, cursor.since), min(group.LastCommit, cursor.timestamp)
+	cursor.groupEnd = append(append(cursor.groupEnd[:0], group.LastKey...), 0)
 	buffers, tables := cursor.selectSources(since, through)
 	if group.HasOneKey() {
 		cursor.entry, cursor.err = cursor.finder.findVersion(buffers, tables, group.FirstKey, through, cursor.readMode)
@@ -108,7 +109,6 @@ func (cursor *groupCursor) enterGroup() *table.Entry {
 		}
 		return &cursor.entry
 	}
-	cursor.groupEnd = append(append(cursor.groupEnd[:0], group.LastKey...), 0)
 	cursor.members = openMerger(&mergeInput{
 		buffers: buffers, tables: tables, span: cursor.span.Intersect(keyspan.Span{Start: group.FirstKey, End: cursor.groupEnd}),
 		since: since, timestamp: through, mode: cursor.mode, readMode: cursor.readMode,
@@ -116,7 +116,7 @@ func (cursor *groupCursor) enterGroup() *table.Entry {
 	return cursor.nextMember()
 }
 
-// selectSources returns the buffers and tables that may have a version in (since, through].
+// selectSources returns the buffers and tables that may have a version of the group in (since, through].
 func (cursor *groupCursor) selectSources(since, through hlc.Timestamp) ([]*writeBuffer, []liveTable) {
 	cursor.groupBuffers, cursor.groupTables = cursor.groupBuffers[:0], cursor.groupTables[:0]
 	for _, timed := range cursor.buffers {
@@ -124,9 +124,11 @@ func (cursor *groupCursor) selectSources(since, through hlc.Timestamp) ([]*write
 			cursor.groupBuffers = append(cursor.groupBuffers, timed.buffer)
 		}
 	}
-	for _, live := range cursor.tables {
-		if live.file.MaxTimestamp > since && live.file.MinTimestamp <= through {
-			cursor.groupTables = append(cursor.groupTables, live)
+	for run := range listRuns(cursor.tables) {
+		for _, live := range clipRun(run, keyspan.Span{Start: cursor.group.FirstKey, End: cursor.groupEnd}) {
+			if live.file.MaxTimestamp > since && live.file.MinTimestamp <= through {
+				cursor.groupTables = append(cursor.groupTables, live)
+			}
 		}
 	}
 	return cursor.groupBuffers, cursor.groupTables

@@ -98,7 +98,8 @@ type versionVisitor func(index int, entry *table.Entry) bool
 
 // visitVersions visits the versions of keys, hidden or not, source by source and newest first. It may omit those at or below since.
 func (view *View) visitVersions(keys [][]byte, since hlc.Timestamp, visit versionVisitor) error {
-	join := keyJoin{keys: keys, hull: getKeyHull(keys), readMode: view.readMode, visit: visit}
+	hull := getKeyHull(keys)
+	join := keyJoin{keys: keys, hull: hull, readMode: view.readMode, visit: visit}
 	var buffered bufferCursor
 	for _, buffer := range view.buffers {
 		buffered.open(buffer, join.hull, table.ModeForward)
@@ -109,9 +110,14 @@ func (view *View) visitVersions(keys [][]byte, since hlc.Timestamp, visit versio
 	var stored table.Cursor
 	for _, live := range view.tables {
 		source := live.file.Table
-		if source.MaxTimestamp <= since || !source.Span.Overlaps(join.hull) {
+		if source.MaxTimestamp <= since || !live.span.Overlaps(hull) {
 			continue
 		}
+		join.keys, join.firstIndex = keys[:findKeyIndex(keys, live.span.End)], findKeyIndex(keys, live.span.Start)
+		if join.firstIndex == len(join.keys) {
+			continue
+		}
+		join.hull = keyspan.Span{Start: keys[join.firstIndex], End: hull.End}
 		stored.Open(source, join.hull, table.ModeForward)
 		stored.SetReadMode(view.readMode)
 		if err := join.readSource(&stored, source); err != nil {
@@ -124,16 +130,18 @@ func (view *View) visitVersions(keys [][]byte, since hlc.Timestamp, visit versio
 // keyJoin intersects sorted keys with the entries of a source. Each side skips to the other's next key, so
 // keys that fall into one gap of the source cost one search together.
 type keyJoin struct {
-	keys     [][]byte
-	hull     keyspan.Span
-	readMode ReadMode
-	visit    versionVisitor
+	// The source is searched for keys from firstIndex on, which hull contains.
+	keys       [][]byte
+	firstIndex int
+	hull       keyspan.Span
+	readMode   ReadMode
+	visit      versionVisitor
 }
 
 // readSource reads a cursor that was opened on hull, and closes it. source is its table, or nil for a write buffer.
 func (join *keyJoin) readSource(cursor entryCursor, source *table.Table) error {
 	defer cursor.Close()
-	keys, index, steppedCount, stepLimit, hasSought := join.keys, 0, 0, maxSteppedEntryCount, false
+	keys, index, steppedCount, stepLimit, hasSought := join.keys, join.firstIndex, 0, maxSteppedEntryCount, false
 	resetSteps := func() {
 		if !hasSought {
 			stepLimit = min(2*stepLimit+1, maxSteppedEntryCount)

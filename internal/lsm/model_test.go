@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -62,6 +63,7 @@ type model struct {
 	// The seed selects these, to vary the shapes of keys and tables.
 	keyPrefix                                   []byte
 	maxKeyLength, maxBatchSize, maxPaddingBytes int
+	maxTableBytes                               int64
 	// operationCounts counts the operations that were started, by name.
 	operationCounts map[string]int
 }
@@ -75,6 +77,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		maxKeyLength: []int{2, 4, 7, 24}[random.IntN(4)], maxBatchSize: []int{2, 10, 60}[random.IntN(3)],
 		maxPaddingBytes: []int{1, 300, 1500}[random.IntN(3)],
 	}
+	model.maxTableBytes = int64(model.maxBatchSize*(model.maxPaddingBytes+100)) >> (seed % 4)
 	model.openEngine()
 	trees, err := model.engine.CreateTrees([]TreeSpec{{ShardID: 1, ReplicaID: 1, Metadata: model.encodeMetadata()}})
 	require.NoError(t, err)
@@ -86,9 +89,12 @@ func (model *model) openEngine() (recovered []Recovered) {
 	var err error
 	model.engine, recovered, err = Open(Options{
 		FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3, MinRevisedBytes: 1,
-		PageWorkLimit: 1 << model.random.IntN(12), VisibilityBytes: 1 << (10 + model.random.IntN(10)),
+		PageWorkLimit: 1 << model.random.IntN(12), VisibilityBytes: 1 << (10 + model.random.IntN(10)), MaxTableBytes: model.maxTableBytes,
 	})
 	require.NoError(model.t, err)
+	if model.clock%8 != 0 { // A node learns the cluster version after its start.
+		model.engine.EnableBoundedTables()
+	}
 	if model.clock%4 != 0 { // A tree may have tables of both formats.
 		model.engine.tables.EnableIndexedOrigins()
 	}
@@ -224,14 +230,40 @@ func (model *model) stepCheckpoint(shard *modelShard) error {
 func (model *model) stepCompaction(shard *modelShard) error {
 	if compaction := shard.compaction; compaction != nil {
 		shard.compaction = nil
-		return compaction.Run()
+		return model.runCompaction(compaction)
 	}
-	shard.compaction = shard.tree.PlanCompaction(PlanOptions{EraseThrough: model.gcThreshold / hlc.Timestamp(1+model.random.IntN(8))})
-	if model.random.IntN(2) == 0 {
-		inputs := slices.DeleteFunc(slices.Clone(shard.tree.peekView().tables), func(liveTable) bool { return model.random.IntN(2) == 0 })
-		shard.compaction = &Compaction{tree: shard.tree, splitCount: shard.tree.splitCount.Load(), inputs: inputs}
+	options := PlanOptions{EraseThrough: model.gcThreshold / hlc.Timestamp(1+model.random.IntN(8))}
+	options.HasSpaceLimit = model.random.IntN(3) == 0 // Without space, an erasure merges no runs.
+	shard.compaction = shard.tree.PlanCompaction(options)
+	inputs := filterTables(shard.tree.peekView().tables, func(liveTable) bool { return model.random.IntN(2) == 0 })
+	if kind := compactionKind(model.random.IntN(6)); kind <= rewritesTable && len(inputs) > 0 {
+		if start := model.random.IntN(len(inputs)); kind == rewritesTable {
+			inputs = inputs[start : start+1]
+			shard.tree.shadowSearch.searchTables(shard.tree.peekView())
+		} else {
+			inputs = inputs[start:]
+		}
+		shard.compaction = &Compaction{tree: shard.tree, splitCount: shard.tree.splitCount.Load(), kind: kind, inputs: inputs}
 	}
 	return nil
+}
+
+// runCompaction ends half of the compactions between two of their steps, so that other operations meet partly merged tables.
+func (model *model) runCompaction(compaction *Compaction) error {
+	errInterrupted, remainingCount := errors.New("interrupted"), model.random.IntN(12)
+	if model.random.IntN(2) == 0 {
+		model.engine.options.CheckTableWrite = func(int, bool) error {
+			if remainingCount--; remainingCount < 0 {
+				return errInterrupted
+			}
+			return nil
+		}
+	}
+	err := compaction.Run()
+	if model.engine.options.CheckTableWrite = nil; errors.Is(err, errInterrupted) {
+		return nil
+	}
+	return err
 }
 
 func (model *model) splitShard(shard *modelShard) error {

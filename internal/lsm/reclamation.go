@@ -1,8 +1,6 @@
 package lsm
 
 import (
-	"slices"
-
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/table"
@@ -47,6 +45,9 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 	for _, live := range view.tables {
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
 		for index, sample := range live.file.SpaceSamples {
+			if live.isPartlyMerged() && !live.span.ContainsKey(sample.Key) {
+				continue
+			}
 			share := float64(sample.Weight) / float64(live.file.SpaceWeight)
 			addSample(sample.Sample, live.getShadowedFrom(index), share*rawToStoredRatio*float64(live.file.StoredBytes))
 		}
@@ -95,76 +96,39 @@ func (ratio *deleteRatio) getFraction() float64 {
 	return min(ratio.deleteCount/max(ratio.putCount, 1), 1)
 }
 
-// selectReclamation returns the table with the most garbage for its size, or else all tables that reach the GC threshold
-// if enough of their bytes are shadowed, or else the result of selectShadowedTable or selectTableOfSplit.
-// outputBytes estimates the result, and is at most options.MaxReclamationBytes.
-func (current *version) selectReclamation(options PlanOptions) (inputs []liveTable, outputBytes int64) {
+// selectReclamation returns a rewrite of the table that frees the largest part of its file. Without one, it returns an
+// erasure if point deletes and the rows that they shadow take enough of the tree.
+func (current *version) selectReclamation(options PlanOptions) *Compaction {
 	bestFraction := options.MinReclaimedFraction
 	if bestFraction == 0 {
-		return nil, 0
+		return nil
 	}
+	var best *Compaction
+	var totalShadowedBytes int64
 	oldTables := current.listOldTables()
-	var totalLiveBytes, shadowedBytes int64
 	for index, live := range oldTables {
-		liveBytes, fraction := live.file.FileBytes-live.garbageBytes, live.getReclaimedFraction(0, options)
-		single := oldTables[index : index+1]
-		if fraction >= bestFraction && current.mayOutputFit(single, liveBytes, options) {
-			inputs, outputBytes, bestFraction = single, liveBytes, fraction
+		shadowedBytes, single := current.estimateShadowedPutBytes(live), oldTables[index:index+1]
+		outputBytes, fraction := sumLiveBytes(single)-shadowedBytes, live.getReclaimedFraction(shadowedBytes, options)
+		if fraction >= bestFraction && current.mayOutputFit(single, outputBytes, options) {
+			best, bestFraction = &Compaction{kind: rewritesTable, inputs: single, ReclamationBytes: outputBytes}, fraction
 		}
-		totalLiveBytes, shadowedBytes = totalLiveBytes+liveBytes, shadowedBytes+current.estimateShadowedBytes(live)
+		totalShadowedBytes += current.estimateShadowedBytes(live)
 	}
-	mergedBytes := totalLiveBytes - shadowedBytes
-	if inputs == nil && float64(shadowedBytes) > bestFraction*float64(totalLiveBytes) &&
-		current.mayOutputFit(oldTables, mergedBytes, options) {
-		return oldTables, mergedBytes
+	liveBytes := sumLiveBytes(oldTables)
+	if best == nil && float64(totalShadowedBytes) > bestFraction*float64(liveBytes) && current.mayRewritesFit(oldTables, options) {
+		return &Compaction{kind: erasesGarbage, inputs: oldTables, ReclamationBytes: liveBytes - totalShadowedBytes}
 	}
-	if inputs == nil {
-		inputs, outputBytes = current.selectShadowedTable(oldTables, options)
-	}
-	if inputs == nil && options.IsDiskFull && current.needsErasure(options) && !current.mayMergeFit(oldTables, options) {
-		return current.selectTableOfSplit(oldTables, options)
-	}
-	return inputs, outputBytes
+	return best
 }
 
-// selectTableOfSplit returns one of oldTables that has keys outside the span, which an erasure cannot revise and would merge with
-// all others like it. No other shard still uses the table, so its rewrite returns the space that it takes.
-func (current *version) selectTableOfSplit(oldTables []liveTable, options PlanOptions) (inputs []liveTable, outputBytes int64) {
-	for index, live := range oldTables {
-		single, liveBytes := oldTables[index:index+1], live.file.FileBytes-live.garbageBytes
-		if !current.span.ContainsSpan(live.file.Span) && current.engine.manifest.GetReferenceCount(live.file.number) == 1 &&
-			current.mayOutputFit(single, liveBytes, options) {
-			return single, liveBytes
+// mayRewritesFit reports whether the output of each of tables fits, without what an erasure drops.
+func (current *version) mayRewritesFit(tables []liveTable, options PlanOptions) bool {
+	for index, live := range tables {
+		if single := tables[index : index+1]; !current.mayOutputFit(single, sumLiveBytes(single)-current.estimateShadowedBytes(live), options) {
+			return false
 		}
 	}
-	return nil, 0
-}
-
-// selectShadowedTable is selectReclamation for one of oldTables whose garbage includes overwritten and point-deleted
-// rows, with the tables that shadow those. Point deletes do not count, because they stay while an older table does.
-func (current *version) selectShadowedTable(oldTables []liveTable, options PlanOptions) (inputs []liveTable, outputBytes int64) {
-	bestFraction := options.MinReclaimedFraction
-	for _, live := range oldTables {
-		samples, shadowedBytes := current.listShadowedPuts(live)
-		fraction := live.getReclaimedFraction(shadowedBytes, options)
-		if shadowedBytes == 0 || fraction < bestFraction {
-			continue
-		}
-		merged, mergedBytes := []liveTable(nil), -shadowedBytes
-		for _, other := range oldTables {
-			mayShadow := func(index int) bool {
-				shadowedFrom, file := live.getShadowedFrom(index), other.file
-				return file.MinTimestamp <= shadowedFrom && shadowedFrom <= file.MaxTimestamp && file.Span.ContainsKey(live.file.SpaceSamples[index].Key)
-			}
-			if other.file == live.file || slices.ContainsFunc(samples, mayShadow) {
-				merged, mergedBytes = append(merged, other), mergedBytes+other.file.FileBytes-other.garbageBytes
-			}
-		}
-		if current.mayOutputFit(merged, mergedBytes, options) {
-			inputs, outputBytes, bestFraction = merged, mergedBytes, fraction
-		}
-	}
-	return inputs, outputBytes
+	return true
 }
 
 // getReclaimedFraction returns the part of the file that a rewrite frees, if it drops shadowedBytes beyond garbageBytes.

@@ -30,7 +30,11 @@ type erasureModel struct {
 }
 
 func newErasureModel(t *testing.T, seed uint64, tableCount, tableRowCount int) *erasureModel {
-	model := &erasureModel{fixture: newFixtureWithOptions(t, Options{MinRevisedBytes: 1}), random: rand.New(rand.NewPCG(seed, 3))}
+	return newErasureModelWithOptions(t, Options{MinRevisedBytes: 1}, seed, tableCount, tableRowCount)
+}
+
+func newErasureModelWithOptions(t *testing.T, options Options, seed uint64, tableCount, tableRowCount int) *erasureModel {
+	model := &erasureModel{fixture: newFixtureWithOptions(t, options), random: rand.New(rand.NewPCG(seed, 3))}
 	model.removed = map[string]hlc.Timestamp{}
 	for range tableCount {
 		for range tableRowCount {
@@ -151,7 +155,7 @@ func TestViewKeepsItsRevisionAndHoldsBackTheWatermark(t *testing.T) {
 func TestCrashAtEveryFileOperationOfARevision(t *testing.T) {
 	runSeeds(t, 15, func(t *testing.T, seed uint64) {
 		for mutationCount, hasFailed := 0, true; hasFailed; mutationCount++ {
-			model := newErasureModel(t, seed, 2, 1000)
+			model := newErasureModelWithOptions(t, Options{MinRevisedBytes: 1, MaxTableBytes: 128 << 10}, seed, 2, 1000)
 			for range seed % 2 {
 				model.changeFewRows()
 				model.finishErasure()
@@ -171,7 +175,7 @@ func TestCrashAtEveryFileOperationOfARevision(t *testing.T) {
 
 func TestRepeatedRevisionsKeepExactlyTheRows(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
-		model := newErasureModel(t, seed, 3, 1000)
+		model := newErasureModelWithOptions(t, Options{MinRevisedBytes: 1, MaxTableBytes: 32 << 10 << (seed % 5)}, seed, 3, 1000)
 		for range 25 {
 			model.changeFewRows()
 			model.fs.SetInjector(func(operation memfs.Operation, _ string) error {

@@ -69,6 +69,9 @@ func scrubEntries(source *table.Table, span keyspan.Span, maxBytes int) (entryCo
 // resumeKey starts the unverified part of span, and is nil if there is none.
 func (view *View) VerifyBlocks(span keyspan.Span, maxBytes int) (resumeKey []byte, _ error) {
 	for _, live := range view.tables {
+		if !live.file.Span.Overlaps(span) {
+			continue
+		}
 		_, nextKey, err := scrubEntries(live.file.Table, span, maxBytes)
 		if err != nil {
 			return nil, err

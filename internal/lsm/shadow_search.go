@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -55,22 +56,22 @@ func (current *version) estimateShadowedBytes(live liveTable) int64 {
 	return live.file.StoredBytes * weight / live.file.SpaceWeight
 }
 
-// listShadowedPuts returns the indexes of the space samples of live that are puts and shadowed at the GC threshold, and their bytes.
-func (current *version) listShadowedPuts(live liveTable) (indexes []int, byteCount int64) {
+// estimateShadowedPutBytes is estimateShadowedBytes without the point deletes, which stay while an older table does.
+func (current *version) estimateShadowedPutBytes(live liveTable) int64 {
 	var weight int64
 	for _, index := range live.visibleSamples {
 		if sample := &live.file.SpaceSamples[index]; !sample.IsDelete && live.getShadowedFrom(int(index)) <= current.gcThreshold {
-			indexes, weight = append(indexes, int(index)), weight+int64(sample.Weight)
+			weight += int64(sample.Weight)
 		}
 	}
-	return indexes, live.file.StoredBytes * weight / live.file.SpaceWeight
+	return live.file.StoredBytes * weight / live.file.SpaceWeight
 }
 
 // shadowSearch finds the samples of a tree's tables that point deletes and overwrites shadow. Whoever sets isPending owns the other fields.
 type shadowSearch struct {
 	isPending atomic.Bool
 	// searched identifies the tables that have been compared with each other.
-	searched []*sampleShadows
+	searched map[*sampleShadows]bool
 	// These are the entries of the last write buffer at the last plan and the last search. A flush also changes the tables.
 	plannedCount, searchedCount int
 	// plannedDeleteCount is the part of plannedCount that is point deletes.
@@ -103,14 +104,12 @@ func (tree *Tree) PlanShadowSearch() func() {
 	}
 }
 
-func (search *shadowSearch) isNew(live liveTable) bool {
-	return !slices.Contains(search.searched, live.shadows)
-}
+func (search *shadowSearch) isNew(live liveTable) bool { return !search.searched[live.shadows] }
 
 func (search *shadowSearch) searchTables(view *View) {
-	var searched []*sampleShadows
+	searched := map[*sampleShadows]bool{}
 	for _, older := range view.tables {
-		for _, newer := range view.tables {
+		for _, newer := range listOverlapping(view.tables, older.span) {
 			if older.file == newer.file || !search.isNew(older) && !search.isNew(newer) {
 				continue
 			}
@@ -118,9 +117,9 @@ func (search *shadowSearch) searchTables(view *View) {
 				view.engine.options.Logger.Debug("cannot look up the samples of a table", "table", older.file.number, "error", err)
 			}
 		}
-		searched = append(searched, older.shadows)
+		searched[older.shadows] = true
 	}
-	if !slices.Equal(searched, search.searched) {
+	if !maps.Equal(searched, search.searched) {
 		search.searched, search.searchedCount = searched, 0
 	}
 }

@@ -234,7 +234,7 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 	err := writer.writePayload(kind, chunk[chunkHeaderBytes:])
 	writer.isComplete = kind == chunkLastEntries || kind == chunkLastBlocks
 	if err == nil && writer.isComplete {
-		writer.tables, err = writer.builder.finishTable()
+		writer.tables, err = writer.builder.finishTables()
 	}
 	return err
 }
@@ -264,7 +264,10 @@ func (writer *SnapshotWriter) writeEntries(payload []byte) error {
 		if err := writer.admitEntry(&entry); err != nil {
 			return err
 		}
-		if err := writer.builder.addEntry(&entry); err != nil {
+		if err := writer.builder.prepareTable(entry.Key, size); err != nil {
+			return err
+		}
+		if err := writer.builder.writer.Add(&entry); err != nil {
 			return err
 		}
 		payload = payload[size:]
@@ -283,6 +286,9 @@ func (writer *SnapshotWriter) writeBlocks(payload []byte) (err error) {
 				return err
 			}
 		}
+		if err := writer.builder.prepareTable(writer.decoder.GetFirstKey(), writer.decoder.GetStoredBytes()); err != nil {
+			return err
+		}
 		if err := writer.builder.writer.AddStreamedBlock(&writer.decoder); err != nil {
 			return err
 		}
@@ -290,15 +296,12 @@ func (writer *SnapshotWriter) writeBlocks(payload []byte) (err error) {
 	return nil
 }
 
-// admitEntry checks the next entry's key, and creates the table for the first.
+// admitEntry checks the next entry's key.
 func (writer *SnapshotWriter) admitEntry(entry *table.Entry) error {
-	if !writer.spec.Span.ContainsKey(entry.Key) || (writer.builder.file != nil && entry.Compare(&writer.previous) < 0) {
+	if !writer.spec.Span.ContainsKey(entry.Key) || (writer.previous.Timestamp != 0 && entry.Compare(&writer.previous) < 0) {
 		return fmt.Errorf("%w: a record is out of order or outside %v", ErrCorruption, writer.spec.Span)
 	}
 	writer.previous = table.Entry{Key: append(writer.previous.Key[:0], entry.Key...), Timestamp: entry.Timestamp, ID: entry.ID}
-	if writer.builder.file == nil {
-		return writer.builder.createTable()
-	}
 	return nil
 }
 
@@ -325,9 +328,9 @@ func (writer *SnapshotWriter) Install() (*Tree, error) {
 	return engine.addTree(staged.version), nil
 }
 
-// Abort ends the writer. The next Engine.Reclaim removes its file. It may be called again, and after Install.
+// Abort ends the writer. The next Engine.Reclaim removes its files. It may be called again, and after Install.
 func (writer *SnapshotWriter) Abort() {
-	writer.builder.releaseTable()
+	writer.builder.releaseTables()
 	if writer.err == nil {
 		writer.err = fmt.Errorf("the snapshot writer of shard %d has ended", writer.spec.ShardID)
 	}

@@ -38,7 +38,7 @@ func TestErasureOfSparseGarbageKeepsExactlyTheReadableVersions(t *testing.T) {
 	}
 	keptCount := 0
 	for seed := range uint64(100) {
-		random, shard := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		random, shard := rand.New(rand.NewPCG(seed, 0)), newFixtureWithOptions(t, Options{MaxTableBytes: 64 << (seed % 5), MinRevisedBytes: int64(seed % 2)})
 		var versions []*lifetime
 		var clock, threshold hlc.Timestamp
 		endVersions := func(start, end string, timestamp hlc.Timestamp) {
@@ -69,7 +69,8 @@ func TestErasureOfSparseGarbageKeepsExactlyTheReadableVersions(t *testing.T) {
 			options := PlanOptions{EraseThrough: threshold * hlc.Timestamp(random.IntN(2)), FanIn: 2 + random.IntN(8)}
 			if compaction := shard.PlanCompaction(options); compaction != nil {
 				require.NoError(t, compaction.Run())
-				keptCount += len(compaction.cleanTables)
+				kept, _ := partitionTables(shard.peekView().tables, compaction.inputs)
+				keptCount += len(kept)
 			}
 			if random.IntN(8) == 0 {
 				shard.restartEngine()

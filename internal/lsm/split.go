@@ -19,7 +19,7 @@ const (
 )
 
 // Split checkpoints the tree as specs[0] and creates trees for the other specs, in one durable
-// commit. The specs partition the tree's span, and the trees share its tables. The result starts
+// commit. The specs partition the tree's span, and the trees share at most one table of each run. The result starts
 // with the tree itself. No checkpoint may be in flight. After syscall.ENOSPC it may be called again.
 func (tree *Tree) Split(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Timestamp) ([]*Tree, error) {
 	view := tree.peekView()
@@ -57,7 +57,7 @@ func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp h
 	flushed := make([][]liveTable, len(specs))
 	for index, spec := range specs {
 		builder, tables, err := checkpoint.flushBuffers(view.version, spec.Span)
-		defer builder.releaseTable()
+		defer builder.releaseTables()
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (tree *Tree) replaceSpans(specs []TreeSpec, gcThreshold, highestTimestamp h
 
 func (checkpoint *Checkpoint) stageChild(parent *version, spec TreeSpec, flushed []liveTable) stagedVersion {
 	tables := slices.DeleteFunc(slices.Concat(parent.tables, flushed), func(live liveTable) bool {
-		return !live.file.Span.Overlaps(spec.Span)
+		return !live.span.Overlaps(spec.Span)
 	})
 	index := checkpoint.tombstones.Clip(spec.Span)
 	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, parent, spec)
@@ -124,7 +124,9 @@ func (tree *Tree) FindSplitKey() []byte {
 	}
 	for _, live := range view.tables {
 		for _, sample := range live.file.Samples {
-			addSample(sample.Key, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
+			if live.span.ContainsKey(sample.Key) {
+				addSample(sample.Key, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
+			}
 		}
 	}
 	for _, buffer := range view.buffers {

@@ -8,7 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/table"
 )
 
-// tableBuilder writes at most one new table, and the revisions of some sources. A file is opened with its first entry.
+// tableBuilder writes the tables of one run, or the revision of one table. A file is opened with its first entry.
 type tableBuilder struct {
 	engine *Engine
 	// span contains the keys of the entries.
@@ -17,45 +17,39 @@ type tableBuilder struct {
 	gcThreshold hlc.Timestamp
 	// erasedThrough is the watermark of the entries' source.
 	erasedThrough hlc.Timestamp
+	// runID is zero for a new run, until its first table is finished.
+	runID uint64
 	// isLongLived is set if the table is unlikely to be rewritten soon.
 	isLongLived       bool
 	bypassesPageCache bool
 	isFlush           bool
+	// If endsAtFullTable is set, buildTables writes at most one table, and sets nextKey if entries remain from that key on.
+	endsAtFullTable bool
+	nextKey         []byte
 	// indexedSpans are those of the tree's visibility index when the merge began.
 	indexedSpans []keyspan.Span
 	// pace may be nil.
 	pace func(byteCount int)
 
-	// expectedBytes estimates the table's size, to choose a spare.
+	// expectedBytes estimates the size of the remaining tables, to choose a spare.
 	expectedBytes int64
 
-	file, spare *tableFile
-	writer      *table.Writer
-	revisions   []*revisionBuilder
+	// writer is nil between two tables. It writes file, and may reach maxBytes.
+	writer   *table.Writer
+	file     *tableFile
+	maxBytes int64
+	// revised is the source of the revision, if the builder writes one.
+	revised *tableFile
+	// tables are finished. heldFiles has the builder's references: to new files, and to the spares that those overwrite.
+	tables    []liveTable
+	heldFiles []*tableFile
 }
 
-// revisionBuilder writes the entries that a merge keeps of source.
-type revisionBuilder struct {
-	source, file *tableFile
-	writer       *table.Writer
-}
-
-// beginRevisions precedes the first entry. The entries of those sources that cannot be revised now go to the new table.
-func (builder *tableBuilder) beginRevisions(sources []liveTable) {
-	for _, live := range sources {
-		if builder.engine.files.beginRevision(live.file) {
-			builder.revisions = append(builder.revisions, &revisionBuilder{source: live.file})
-		}
+// beginRevision precedes the first entry, all of which are from source. It has no effect if source cannot be revised now.
+func (builder *tableBuilder) beginRevision(source *tableFile) {
+	if builder.engine.files.beginRevision(source) {
+		builder.revised = source
 	}
-}
-
-func (builder *tableBuilder) findRevision(source *table.Table) *revisionBuilder {
-	for _, revision := range builder.revisions {
-		if revision.source.Table == source {
-			return revision
-		}
-	}
-	return nil
 }
 
 func (builder *tableBuilder) getCompression() table.Compression {
@@ -65,55 +59,60 @@ func (builder *tableBuilder) getCompression() table.Compression {
 	return table.CompressionFast
 }
 
+// isFullBefore reports whether the current table must end before entryBytes of entries that start with key.
+func (builder *tableBuilder) isFullBefore(key []byte, entryBytes int) bool {
+	return builder.writer != nil && builder.revised == nil && builder.writer.IsFullBefore(key, entryBytes, builder.maxBytes)
+}
+
+// prepareTable makes writer one that has room for entryBytes of entries that start with key.
+func (builder *tableBuilder) prepareTable(key []byte, entryBytes int) error {
+	if builder.isFullBefore(key, entryBytes) {
+		if err := builder.finishTable(true); err != nil {
+			return err
+		}
+	}
+	if builder.writer != nil {
+		return nil
+	}
+	return builder.createTable()
+}
+
 // addMergedEntry adds the last entry of filter, and perhaps the rest of its block.
 func (builder *tableBuilder) addMergedEntry(filter *garbageFilter, entry *table.Entry) error {
-	if cursor, isTable := filter.sources[0].cursor.(*table.Cursor); isTable {
-		if revision := builder.findRevision(cursor.GetTable()); revision != nil {
-			return builder.addRevisedEntry(revision, cursor, entry)
-		}
+	if err := builder.prepareTable(entry.Key, entry.GetRecordSize()); err != nil {
+		return err
+	}
+	if builder.revised != nil {
+		return builder.writer.AddFromSource(filter.sources[0].run.cursor, entry)
 	}
 	whole, isFound := filter.findWholeBlock()
-	if isFound && builder.mayCopyFrom(whole.GetTable()) && filter.keepBlock(whole) {
+	if isFound && builder.mayCopyBlock(whole) && filter.keepBlock(whole) {
 		builder.engine.copiedBlockCount.Add(1)
 		return builder.writer.AddBlock(whole)
-	}
-	return builder.addEntry(entry)
-}
-
-func (builder *tableBuilder) addRevisedEntry(revision *revisionBuilder, cursor *table.Cursor, entry *table.Entry) (err error) {
-	if revision.writer == nil {
-		revision.writer, err = builder.engine.tables.ReviseTable(revision.source.Table, builder.getCompression())
-		if err != nil {
-			return err
-		}
-		revision.writer.CheckWrite, revision.writer.AfterWrite = builder.checkWrite, builder.pace
-	}
-	return revision.writer.AddFromSource(cursor, entry)
-}
-
-func (builder *tableBuilder) addEntry(entry *table.Entry) error {
-	if builder.file == nil {
-		if err := builder.createTable(); err != nil {
-			return err
-		}
 	}
 	return builder.writer.Add(entry)
 }
 
 func (builder *tableBuilder) createTable() (err error) {
-	builder.file = builder.engine.files.allocateFile(builder.span, builder.erasedThrough)
-	id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), builder.getCompression()
-	if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
-		builder.engine.reusedFileCount.Add(1)
-		builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, id, compression)
+	engine, compression := builder.engine, builder.getCompression()
+	if builder.revised != nil {
+		builder.file = &tableFile{number: builder.revised.number, erasedThrough: builder.erasedThrough}
+		builder.writer, err = engine.tables.ReviseTable(builder.revised.Table, compression)
 	} else {
-		builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, id, compression)
+		builder.file, builder.maxBytes = engine.files.allocateFile(builder.span, builder.erasedThrough), engine.getMaxTableBytes()
+		id, spare := table.MakeID(engine.tableSalt, builder.file.number), engine.files.takeSpare(min(builder.expectedBytes, builder.maxBytes))
+		if builder.heldFiles = append(builder.heldFiles, builder.file, spare); spare != nil {
+			engine.reusedFileCount.Add(1)
+			builder.writer, err = engine.tables.OverwriteTable(spare.number, builder.file.number, id, compression)
+		} else {
+			builder.writer, err = engine.tables.CreateTable(builder.file.number, id, compression)
+		}
 	}
 	if err != nil {
 		return err
 	}
-	builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
-	builder.writer.CheckWrite = builder.checkWrite
+	builder.writer.CheckWrite, builder.writer.AfterWrite = builder.checkWrite, builder.pace
+	builder.writer.BypassesPageCache = builder.bypassesPageCache && builder.revised == nil
 	return nil
 }
 
@@ -124,32 +123,62 @@ func (builder *tableBuilder) checkWrite(byteCount int) error {
 	return nil
 }
 
-// mayCopyFrom is false before the first entry, and if source's blocks should be compressed harder.
-func (builder *tableBuilder) mayCopyFrom(source *table.Table) bool {
-	return builder.writer != nil && (!builder.isLongLived || source.MaxTimestamp >= source.MinTimestamp.Add(longLivedDuration))
+// mayCopyBlock is false if the block should be compressed harder, or if the table must end within it.
+func (builder *tableBuilder) mayCopyBlock(whole table.WholeBlock) bool {
+	source := whole.GetTable()
+	storedBytes, _ := whole.GetSizes()
+	return (!builder.isLongLived || source.MaxTimestamp >= source.MinTimestamp.Add(longLivedDuration)) &&
+		!builder.isFullBefore(whole.GetLastKey(), storedBytes)
 }
 
-// finishTable makes the table durable and returns it, or nothing if it has no entry.
-func (builder *tableBuilder) finishTable() (_ []liveTable, err error) {
-	if builder.file == nil {
-		return nil, nil
+// finishTable syncs the current table. isFull says whether it ends because of its size.
+func (builder *tableBuilder) finishTable(isFull bool) (err error) {
+	if isFull {
+		builder.writer.ThinSamples()
 	}
 	if builder.file.Table, err = builder.writer.Finish(); err != nil {
-		return nil, err
+		return err
 	}
-	return []liveTable{{file: builder.file, gcThreshold: builder.gcThreshold}}, builder.engine.syncDirectory()
+	if builder.runID == 0 {
+		builder.runID = builder.engine.lastRunID.Add(1)
+	}
+	live := liveTable{file: builder.file, span: builder.file.Span, runID: builder.runID, gcThreshold: builder.gcThreshold}
+	builder.tables, builder.writer = append(builder.tables, live), nil
+	builder.expectedBytes -= builder.file.FileBytes
+	return nil
 }
 
-// buildTable writes the entries of filter and closes it. It polls isCancelled.
-func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func() bool) ([]liveTable, error) {
+// finishTables makes the tables durable and returns them.
+func (builder *tableBuilder) finishTables() ([]liveTable, error) {
+	if builder.writer != nil {
+		if err := builder.finishTable(builder.nextKey != nil); err != nil {
+			return nil, err
+		}
+	}
+	if len(builder.heldFiles) == 0 {
+		return builder.tables, nil
+	}
+	return builder.tables, builder.engine.syncDirectory()
+}
+
+// buildTables writes the entries of filter and closes it. It polls isCancelled.
+func (builder *tableBuilder) buildTables(filter *garbageFilter, isCancelled func() bool) ([]liveTable, error) {
 	filter.unmovedSpans = builder.indexedSpans
+	witnessPacer := readPacer{pace: builder.pace}
 	var err error
-	for err == nil {
+	for err == nil && builder.nextKey == nil {
 		entry := filter.nextEntry()
 		if entry == nil {
 			break
 		}
-		err = builder.addMergedEntry(filter, entry)
+		switch {
+		case filter.isWitnessEntry():
+			witnessPacer.countEntry(entry)
+		case builder.endsAtFullTable && builder.isFullBefore(entry.Key, entry.GetRecordSize()):
+			builder.nextKey = append([]byte{}, entry.Key...)
+		default:
+			err = builder.addMergedEntry(filter, entry)
+		}
 		if isCancelled() {
 			err = ErrClosed
 		}
@@ -157,38 +186,27 @@ func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func(
 	if err = errors.Join(filter.close(), err); err != nil {
 		return nil, err
 	}
-	tables, err := builder.finishTable()
-	for _, revision := range builder.revisions {
-		if revision.writer != nil && err == nil {
-			revision.file = &tableFile{number: revision.source.number, erasedThrough: builder.erasedThrough}
-			revision.file.Table, err = revision.writer.Finish()
-			tables = append(tables, liveTable{file: revision.file, gcThreshold: builder.gcThreshold})
-		}
+	tables, err := builder.finishTables()
+	if err != nil {
+		return nil, err
 	}
 	for _, live := range tables {
 		if filter.rewritten.Timestamp != 0 {
 			live.file.hasRewrittenVersions, live.file.unmovedSpans = true, filter.unmovedSpans
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
 	return tables, nil
 }
 
-// releaseTable ends the builder's reference. The file is obsolete unless a version includes it.
-func (builder *tableBuilder) releaseTable() {
+// releaseTables ends the builder's references. A file is obsolete unless a version includes it.
+func (builder *tableBuilder) releaseTables() {
 	if builder.writer != nil {
 		builder.writer.Abort()
 	}
-	for _, revision := range builder.revisions {
-		if revision.writer != nil {
-			revision.writer.Abort()
-		}
-		builder.engine.files.endRevision(revision.source, revision.file)
+	if builder.revised != nil {
+		builder.engine.files.endRevision(builder.revised, builder.file)
 	}
-	builder.revisions = nil
-	// After a failure, the new file may still hold the spare's contents. One pass removes both.
-	builder.engine.files.releaseFiles(builder.file, builder.spare)
-	builder.file, builder.spare, builder.writer = nil, nil, nil
+	// After a failure, a new file may still hold its spare's contents. One pass removes both.
+	builder.engine.files.releaseFiles(builder.heldFiles...)
+	builder.writer, builder.file, builder.revised, builder.heldFiles = nil, nil, nil, nil
 }

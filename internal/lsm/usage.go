@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -9,9 +10,10 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// These bound the work of EstimateUsage for each table and write buffer. See journal/multi-get-and-usage.md.
+// These bound the work of EstimateUsage for each run and write buffer. See journal/multi-get-and-usage.md.
 const (
 	minUsageBlockCount, maxUsageBlockCount = 256, 2048
+	minTableBlockCount                     = 16
 	exactLookupCount                       = 512
 )
 
@@ -44,12 +46,18 @@ func (view *View) sampleUsage(span keyspan.Span, blockCount int) (*usageSample, 
 			return sample, sample.err
 		}
 	}
-	for _, live := range view.tables {
+	for run := range listRuns(view.tables) {
+		if span.IsEmpty() {
+			break
+		}
 		sample.lookups.beginSource(exactLookupCount)
-		if err := live.file.Table.SampleEntries([]keyspan.Span{span}, blockCount, sample.addEntry); err != nil {
-			return sample, err
-		} else if sample.err != nil {
-			return sample, sample.err
+		run = clipRun(run, span)
+		for _, live := range run {
+			sample.span = span.Intersect(live.span)
+			err := live.file.Table.SampleEntries([]keyspan.Span{sample.span}, max(blockCount/len(run), minTableBlockCount), sample.addEntry)
+			if err = cmp.Or(err, sample.err); err != nil {
+				return sample, err
+			}
 		}
 	}
 	return sample, nil

@@ -25,9 +25,9 @@ type Budgets struct {
 
 // EngineBudgets bound the storage engine, besides its caches and write buffers.
 type EngineBudgets struct {
-	// VisibilityBytes, MinRevisedBytes and PageWorkLimit are those of lsm.Options.
-	VisibilityBytes, MinRevisedBytes int64
-	PageWorkLimit                    int
+	// VisibilityBytes, MinRevisedBytes, MaxTableBytes and PageWorkLimit are those of lsm.Options.
+	VisibilityBytes, MinRevisedBytes, MaxTableBytes int64
+	PageWorkLimit                                   int
 	// OpenTableCount is lsm.Options.MaxOpenFiles.
 	OpenTableCount int
 	// ScrubPeriod is the time in which the node verifies the checksums of all its tables.

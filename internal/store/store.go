@@ -341,7 +341,7 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 		Directory: filepath.Join(options.DataDirectory, volume.TableDirectoryName), Random: options.Random,
 		VisibilityBytes: options.Budgets.VisibilityBytes, PageWorkLimit: options.Budgets.PageWorkLimit,
 		SubmitTask:      func(task func()) { options.Executor.Submit(env.TaskBackground, task) },
-		MinRevisedBytes: options.Budgets.MinRevisedBytes,
+		MinRevisedBytes: options.Budgets.MinRevisedBytes, MaxTableBytes: options.Budgets.MaxTableBytes,
 		MaxOpenFiles:    options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
 		PaceFlush: store.Scheduler.PaceFlush, PaceCompaction: store.Scheduler.PaceCompaction,

@@ -98,6 +98,12 @@ func (decoder *StreamDecoder) ListEntries() iter.Seq[*Entry] {
 	return listRecords(decoder.decoded.data)
 }
 
+// GetFirstKey returns the key of the decoded block's first entry.
+func (decoder *StreamDecoder) GetFirstKey() []byte { return decoder.decoded.getKey(0) }
+
+// GetStoredBytes returns the length of the decoded block in a table.
+func (decoder *StreamDecoder) GetStoredBytes() int { return len(decoder.encoded) + checksumBytes }
+
 // AddStreamedBlock appends the block of decoder, whose entries must be sorted and follow the previous one.
 func (writer *Writer) AddStreamedBlock(decoder *StreamDecoder) error {
 	writer.addStoredBlock(decoder.decoded.data, func() blockHandle { return writer.storeEncodedBlock(decoder.encoded) })

@@ -132,10 +132,7 @@ func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
 // addSample halves the samples and doubles their distance when there are too many.
 func (collector *propertyCollector) addSample(entry *Entry) {
 	if len(collector.Samples) == maxSampleCount {
-		for index := range maxSampleCount / 2 {
-			collector.Samples[index] = collector.Samples[2*index]
-		}
-		collector.Samples = collector.Samples[:maxSampleCount/2]
+		collector.Samples = keepEvery(collector.Samples, 2)
 		collector.sampleStride = collector.RawBytes / (maxSampleCount / 2)
 	}
 	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.GetOrigin(), entry.Timestamp})

@@ -36,11 +36,7 @@ func (sampler *spaceSampler) addBlock(records []byte, storedBytes int64) {
 	start := sampler.storedBytes
 	sampler.storedBytes += storedBytes
 	for sampler.storedBytes > maxSampleCount*sampler.stride {
-		keptCount := (len(sampler.samples) + 1) / 2
-		for index := range keptCount {
-			sampler.samples[index] = sampler.samples[2*index]
-		}
-		sampler.samples, sampler.stride = sampler.samples[:keptCount], 2*sampler.stride
+		sampler.samples, sampler.stride = keepEvery(sampler.samples, 2), 2*sampler.stride
 	}
 	getNextOffset := func() int {
 		return int((int64(len(sampler.samples))*sampler.stride - start) * int64(len(records)) / storedBytes)

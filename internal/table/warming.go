@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -41,10 +42,13 @@ func (current *block) visitHotLeaves(visit func(*block) bool) bool {
 	return current.children != nil || !current.isReferenced.Load() || visit(current)
 }
 
-// WarmBlocks repeats in table the last read of each hot block of input, which it will replace. It polls isCancelled.
+// WarmBlocks repeats in table the last read of each hot block of input, of which it will replace a part. It polls isCancelled.
 func (table *Table) WarmBlocks(input *Table, isCancelled func() bool) error {
 	var cursor Cursor
 	for leaf := range input.root.listHotLeaves() {
+		if !table.Span.EndsAfter(leaf.getKey(0)) || bytes.Compare(leaf.getKey(leaf.getCount()-1), table.Span.Start) < 0 {
+			continue
+		}
 		low, high, isReverse := leafVisit(leaf.lastVisit.Load()).unpackFields()
 		switch {
 		case low >= high: // The span lay between two keys, or beside the block.
@@ -71,7 +75,7 @@ func (table *Table) WarmBlocks(input *Table, isCancelled func() bool) error {
 func (table *Table) WarmFilters(input *Table) error {
 	for index, firstKey := 0, input.Span.Start; input.HasFilterBlocks() && index < input.filters.getCount(); index++ {
 		lastKey, filter := input.filters.getKey(index), input.filters.children[index].Load()
-		isHot := filter != nil && filter.isReferenced.Load()
+		isHot := filter != nil && filter.isReferenced.Load() && table.Span.EndsAfter(firstKey) && bytes.Compare(lastKey, table.Span.Start) >= 0
 		for loaded := table.findFilter(firstKey); isHot && loaded <= table.findFilter(lastKey); loaded++ {
 			if err := table.loadFilterBlock(loaded, ReadBlocking); err != nil {
 				return err

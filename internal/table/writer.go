@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -195,6 +196,30 @@ func (writer *Writer) storeEncodedBlock(encoded []byte) blockHandle {
 	start, offset := writer.beginBlock()
 	writer.pending = appendChecksum(append(writer.pending, encoded...), start, writer.id.getChecksumSeed(offset))
 	return blockHandle{offset, int64(len(writer.pending) - start)}
+}
+
+// IsFullBefore reports whether entryBytes of records from key on might take the file past maxBytes. It is false
+// if the table has a version of key, because all versions of a key belong in one table.
+func (writer *Writer) IsFullBefore(key []byte, entryBytes int, maxBytes int64) bool {
+	const metadataDivisor = 8 // Long keys or small records take this part of the file for its index, filters and samples.
+	byteCount := writer.writtenBytes + int64(len(writer.pending)+len(writer.records)+entryBytes)
+	return byteCount > maxBytes-maxBytes/metadataDivisor && writer.collector.EntryCount > 0 && !bytes.Equal(key, writer.collector.lastKey)
+}
+
+// ThinSamples keeps a quarter of the samples so far. An open table has them in memory, and one of several in a run needs fewer.
+func (writer *Writer) ThinSamples() {
+	const stride = 4
+	writer.collector.Samples = keepEvery(writer.collector.Samples, stride)
+	writer.sampler.samples, writer.sampler.stride = keepEvery(writer.sampler.samples, stride), stride*writer.sampler.stride
+}
+
+// keepEvery keeps the elements whose index is a multiple of stride, in place.
+func keepEvery[Element any](elements []Element, stride int) []Element {
+	keptCount := (len(elements) + stride - 1) / stride
+	for index := range keptCount {
+		elements[index] = elements[stride*index]
+	}
+	return elements[:keptCount]
 }
 
 // GetWrittenBytes returns a lower bound of the table's length. It includes a write that has failed.

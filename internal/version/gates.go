@@ -97,6 +97,9 @@ const (
 // GatedFields has the gate of each stored protobuf field, command and enum value that release 0.7.0 lacks, by full name.
 // The fields of a message that only gated fields refer to need no entry.
 var GatedFields = map[string]Gate{
+	"tidemark.manifest.Table.continues_run": BoundedTables,
+	"tidemark.manifest.Table.start":         BoundedTables,
+
 	"tidemark.shard.v1.Command.merge_step":         ShardMerges,
 	"tidemark.recovery.v1.Plan.detaches_backup":    Backups,
 	"tidemark.shard.v1.Command.restore":            Backups,

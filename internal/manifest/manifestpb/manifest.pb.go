@@ -416,7 +416,11 @@ type Table struct {
 	// The ID in the table's footer, or zero for a table of format version 1. Numbers are reused; IDs are not.
 	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The end of the table's footer, or zero for the end of the file. A revision that was not adopted may follow it.
-	Length        uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// The table is in the sorted run of the previous one, and has only higher keys.
+	ContinuesRun bool `protobuf:"varint,5,opt,name=continues_run,json=continuesRun,proto3" json:"continues_run,omitempty"`
+	// If set, a merge has moved the keys below this record's to other tables, and readers must ignore them.
+	Start         *RecordPosition `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +483,81 @@ func (x *Table) GetLength() uint64 {
 	return 0
 }
 
+func (x *Table) GetContinuesRun() bool {
+	if x != nil {
+		return x.ContinuesRun
+	}
+	return false
+}
+
+func (x *Table) GetStart() *RecordPosition {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// RecordPosition names a record of a table without its key, which the manifest would have to erase.
+type RecordPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlockOffset   uint64                 `protobuf:"varint,1,opt,name=block_offset,json=blockOffset,proto3" json:"block_offset,omitempty"`
+	BlockLength   uint64                 `protobuf:"varint,2,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
+	RecordIndex   uint64                 `protobuf:"varint,3,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPosition) Reset() {
+	*x = RecordPosition{}
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPosition) ProtoMessage() {}
+
+func (x *RecordPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPosition.ProtoReflect.Descriptor instead.
+func (*RecordPosition) Descriptor() ([]byte, []int) {
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordPosition) GetBlockOffset() uint64 {
+	if x != nil {
+		return x.BlockOffset
+	}
+	return 0
+}
+
+func (x *RecordPosition) GetBlockLength() uint64 {
+	if x != nil {
+		return x.BlockLength
+	}
+	return 0
+}
+
+func (x *RecordPosition) GetRecordIndex() uint64 {
+	if x != nil {
+		return x.RecordIndex
+	}
+	return 0
+}
+
 // TombstoneBatch holds the tombstones that one checkpoint added.
 type TombstoneBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +571,7 @@ type TombstoneBatch struct {
 
 func (x *TombstoneBatch) Reset() {
 	*x = TombstoneBatch{}
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +583,7 @@ func (x *TombstoneBatch) String() string {
 func (*TombstoneBatch) ProtoMessage() {}
 
 func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +596,7 @@ func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBatch.ProtoReflect.Descriptor instead.
 func (*TombstoneBatch) Descriptor() ([]byte, []int) {
-	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{5}
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TombstoneBatch) GetEncoded() []byte {
@@ -584,12 +663,18 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x11_delete_threshold\"=\n" +
 	"\x0fMetadataSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"j\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
 	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"~\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
+	"\rcontinues_run\x18\x05 \x01(\bR\fcontinuesRun\x127\n" +
+	"\x05start\x18\x06 \x01(\v2!.tidemark.manifest.RecordPositionR\x05start\"y\n" +
+	"\x0eRecordPosition\x12!\n" +
+	"\fblock_offset\x18\x01 \x01(\x04R\vblockOffset\x12!\n" +
+	"\fblock_length\x18\x02 \x01(\x04R\vblockLength\x12!\n" +
+	"\frecord_index\x18\x03 \x01(\x04R\vrecordIndex\"~\n" +
 	"\x0eTombstoneBatch\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x1d\n" +
 	"\n" +
@@ -618,7 +703,7 @@ func file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_manifest_manifestpb_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_manifest_manifestpb_manifest_proto_goTypes = []any{
 	(ChangeKind)(0),         // 0: tidemark.manifest.ChangeKind
 	(*Edit)(nil),            // 1: tidemark.manifest.Edit
@@ -626,20 +711,22 @@ var file_internal_manifest_manifestpb_manifest_proto_goTypes = []any{
 	(*Checkpoint)(nil),      // 3: tidemark.manifest.Checkpoint
 	(*MetadataSegment)(nil), // 4: tidemark.manifest.MetadataSegment
 	(*Table)(nil),           // 5: tidemark.manifest.Table
-	(*TombstoneBatch)(nil),  // 6: tidemark.manifest.TombstoneBatch
+	(*RecordPosition)(nil),  // 6: tidemark.manifest.RecordPosition
+	(*TombstoneBatch)(nil),  // 7: tidemark.manifest.TombstoneBatch
 }
 var file_internal_manifest_manifestpb_manifest_proto_depIdxs = []int32{
 	2, // 0: tidemark.manifest.Edit.changes:type_name -> tidemark.manifest.Change
 	0, // 1: tidemark.manifest.Change.kind:type_name -> tidemark.manifest.ChangeKind
 	3, // 2: tidemark.manifest.Change.checkpoint:type_name -> tidemark.manifest.Checkpoint
 	5, // 3: tidemark.manifest.Checkpoint.tables:type_name -> tidemark.manifest.Table
-	6, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
+	7, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
 	4, // 5: tidemark.manifest.Checkpoint.metadata_segments:type_name -> tidemark.manifest.MetadataSegment
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: tidemark.manifest.Table.start:type_name -> tidemark.manifest.RecordPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_manifest_manifestpb_manifest_proto_init() }
@@ -654,7 +741,7 @@ func file_internal_manifest_manifestpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_manifest_manifestpb_manifest_proto_rawDesc), len(file_internal_manifest_manifestpb_manifest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -201,6 +202,11 @@ func (allocator *Allocator) GetCompactionSpace() int64 {
 	usage := allocator.last.tableUsage
 	requiredBytes := allocator.getReservations(volumeUsage{DiskUsage: usage, hasTables: true}).getRequiredBytes(0, false)
 	return max(int64(usage.AvailableBytes)-int64(requiredBytes), 0)
+}
+
+// GetMaxCompactionReservation returns the space that a full disk keeps for compactions. It depends only on the size of the volume.
+func (allocator *Allocator) GetMaxCompactionReservation() int64 {
+	return int64(allocator.computeReservations(allocator.last.tableUsage, 0, math.MaxInt64).compactionBytes)
 }
 
 // GetAppendSpace returns the number of bytes of writes that a log of logBytes may add, so that a checkpoint of its entries still fits above

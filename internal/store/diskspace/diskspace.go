@@ -44,7 +44,7 @@ func (policy Policy) computeReservations(usage env.DiskUsage, bufferBytes, table
 	reserveBytes := policy.GetReserve(usage)
 	return reservations{
 		reserveBytes: reserveBytes, logBytes: policy.GetLogReserve(usage), flushBytes: uint64(bufferBytes),
-		compactionBytes: min(uint64(tableBytes), reserveBytes/4), // On a large disk, that is a shard of the default size.
+		compactionBytes: min(uint64(tableBytes), reserveBytes/4), // The engine derives the size of its tables from this.
 	}
 }
 

@@ -67,6 +67,7 @@ func (monitor *DiskMonitor) PrepareRollback() error {
 func (monitor *DiskMonitor) RecordDiskUsage(measurement diskspace.Measurement) {
 	wasFull, usage, diskState := monitor.IsFull(), measurement.Usage, measurement.State
 	monitor.RecordMeasurement(measurement)
+	monitor.scheduler.engine.SetCompactionSpace(monitor.GetMaxCompactionReservation())
 	if diskState.RefusesPointDeletes {
 		diskState.MaxAppendBytes = monitor.GetAppendSpace(monitor.scheduler.log.GetBytes())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 type clockStepFilters struct {
@@ -177,5 +178,9 @@ func (scheduler *Scheduler) proposeGCPolicy(local Shard) {
 	}
 }
 
-// SetClusterVersion sets the version that ProposeMaintenance logs.
-func (scheduler *Scheduler) SetClusterVersion(version uint32) { scheduler.clusterVersion = version }
+// SetClusterVersion sets the version that ProposeMaintenance logs, and that the node's tables follow.
+func (scheduler *Scheduler) SetClusterVersion(clusterVersion uint32) {
+	if scheduler.clusterVersion = clusterVersion; version.BoundedTables.IsEnabled(clusterVersion) {
+		scheduler.engine.EnableBoundedTables()
+	}
+}
