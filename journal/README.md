@@ -31,6 +31,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Limits for tombstones, seals and stored results](state-memory-limits.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Erasing by replacing blocks](table-revisions.md)
+- [Bounded table files](bounded-tables.md)
 - [`erased` waits for purged shard bounds](purged-bounds.md)
 - [Seals](seals.md)
 - [Retention policies](retention.md)

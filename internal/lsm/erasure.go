@@ -35,7 +35,9 @@ func (compaction *Compaction) eraseGarbage(base *version) error {
 			err, group = job.runMerge(compaction.newRunMerge(base, group, isClean)), nil
 		} else {
 			merge := compaction.newTableRewrite(base, next)
-			merge.revises = base.isWorthRevising(next)
+			// A table from before EnableBoundedTables may not fit twice. Steps that free nothing would then keep the space.
+			merge.commitsOnce = !base.mayMergeFit(merge.inputs, compaction.options)
+			merge.revises = base.isWorthRevising(next) || merge.commitsOnce && base.canRevise(next)
 			err = job.runMerge(merge)
 		}
 	}

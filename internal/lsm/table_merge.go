@@ -31,6 +31,8 @@ type tableMerge struct {
 	others, deleteHolders []liveTable
 	// If revises is set, the only input is replaced within its file.
 	revises bool
+	// If commitsOnce is set, one step writes all tables.
+	commitsOnce bool
 	// includesAllOldTables is set if no table outside inputs has a version at or below the GC threshold.
 	includesAllOldTables bool
 
@@ -106,7 +108,7 @@ func (merge *tableMerge) runStep() error {
 		defer builder.releaseTables()
 		if step.outputs, err = merge.writeTable(builder, sources); err != nil {
 			if builder.writer != nil && builder.revised == nil {
-				pinned.failedOutputBytes.Store(merge.failureKey, builder.writer.GetWrittenBytes())
+				pinned.failedOutputBytes.Store(merge.failureKey, sumFileBytes(builder.tables)+builder.writer.GetWrittenBytes())
 			}
 			return err
 		}
@@ -139,7 +141,7 @@ func (merge *tableMerge) newBuilder(sources []liveTable) *tableBuilder {
 	}
 	builder := &tableBuilder{
 		engine: base.engine, span: span, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(), runID: merge.runID,
-		pace: base.engine.options.PaceCompaction, indexedSpans: merge.compaction.tree.listIndexedSpans(), endsAtFullTable: true,
+		pace: base.engine.options.PaceCompaction, indexedSpans: merge.compaction.tree.listIndexedSpans(), endsAtFullTable: !merge.commitsOnce,
 		expectedBytes: sumLiveBytes(sources), bypassesPageCache: areMostlyUncached(listFirstTables(sources)),
 	}
 	longLivedTimestamp := getMinTimestamp(merge.inputs).Add(longLivedDuration)
@@ -158,7 +160,7 @@ func listFirstTables(tables []liveTable) (first []liveTable) {
 	return first
 }
 
-// writeTable returns the step's table, or none if it keeps no entry.
+// writeTable returns the step's output, which is empty if it keeps no entry.
 func (merge *tableMerge) writeTable(builder *tableBuilder, sources []liveTable) ([]liveTable, error) {
 	compaction, base, engine := merge.compaction, merge.base, merge.base.engine
 	input := mergeInput{
@@ -178,7 +180,9 @@ func (merge *tableMerge) writeTable(builder *tableBuilder, sources []liveTable) 
 			engine.revisionCount.Add(1)
 		}
 		engine.compactedBytes.Add(writtenBytes)
-		err = compaction.warmOutput(live.file, listOverlapping(sources, live.span), merge.runID == base.tables[0].runID)
+		if err := compaction.warmOutput(live.file, listOverlapping(sources, live.span), merge.runID == base.tables[0].runID); err != nil {
+			return nil, err
+		}
 	}
 	return outputs, err
 }

@@ -11,7 +11,8 @@ import (
 const (
 	// minDescriptorLimit leaves room for the log's segments, the tables being written and the peers of a small cluster.
 	minDescriptorLimit = 256
-	maxOpenTableCount  = 4096
+	// maxOpenTableCount covers 3.5 TB of full tables.
+	maxOpenTableCount = 65536
 )
 
 // getDescriptorLimit returns the process's limit of open files, or an error if a node cannot run within it.

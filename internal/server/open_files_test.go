@@ -7,7 +7,7 @@ import (
 )
 
 func TestOpenTablesFitBesideTheClientsDescriptors(t *testing.T) {
-	for descriptorLimit, expected := range map[int]int{minDescriptorLimit: 42, 1024: 170, 1 << 20: 4096} {
+	for descriptorLimit, expected := range map[int]int{minDescriptorLimit: 42, 1024: 170, 1 << 20: 65536} {
 		assert.Equal(t, expected, makeStoreBudgets(1<<30, descriptorLimit).OpenTableCount, "limit %d", descriptorLimit)
 	}
 }

@@ -43,12 +43,22 @@ func TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime(t *testing.T) {
 	})
 }
 
+// A table is bounded by the size of its disk. One that was written for a larger disk is like one of release 0.13.0.
 func TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace(t *testing.T) {
 	t.Parallel()
-	scenario := startScenario(t, 1, configureSharedTables)
-	scenario.splitLargeTables(1)
-	receipt := scenario.purgeKeys(3, 4)
-	scenario.runFor(2 * scenario.erasureDeadline)
-	described := scenario.describeErasure(receipt)
-	assert.Equal(knownbug.ExpectFailure(t, "large-shard-blocks-erasure"), pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
+	for _, isBounded := range []bool{true, false} {
+		t.Run(fmt.Sprint("bounded=", isBounded), func(t *testing.T) {
+			scenario, target := startScenario(t, 1, configureSharedTables), assert.TestingT(t)
+			if isBounded {
+				scenario.machines[founderCount-1].disk.SetCapacity(smallDiskBytes)
+			} else {
+				target = knownbug.ExpectFailure(t, "large-shard-blocks-erasure")
+			}
+			scenario.splitLargeTables(1)
+			receipt := scenario.purgeKeys(3, 4)
+			scenario.runFor(2 * scenario.erasureDeadline)
+			described := scenario.describeErasure(receipt)
+			assert.Equal(target, pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
+		})
+	}
 }

@@ -127,7 +127,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	profile.configure(&drawn, random)
 	drawn.drawMerges(options.Seed)
 	drawn.budgets.FeedBytes = []int64{1 << 10, 16 << 10, 64 << 20}[options.Seed%3]
-	drawn.budgets.MaxTableBytes = []int64{64, 0, 128, 256, 1 << 10}[options.Seed%5]
+	drawn.budgets.MaxTableBytes = []int64{64, 128, 0, 256, 1 << 10}[options.Seed%5]
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // Each of three shared tables fits on the last disk, but not all together. A disk with 18% free is below its reserve.
@@ -34,11 +33,8 @@ func TestPurgeIsErasedBesideSharedTablesJustAboveTheReserve(t *testing.T) {
 			require.Equal(t, freePercent == 18, last.node.Store.Disk.IsFull())
 			receipt := scenario.purgeKeys(9, 10)
 			scenario.runFor(2 * scenario.erasureDeadline)
-			described, target := scenario.describeErasure(receipt), assert.TestingT(t)
-			if freePercent == 27 {
-				target = knownbug.ExpectFailure(t, "shared-merge-still-futile")
-			}
-			assert.Equal(target, pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
+			described := scenario.describeErasure(receipt)
+			assert.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, described.State, "%v", described.Delays)
 		})
 	}
 }

@@ -45,5 +45,5 @@ func TestPurgeFreesADiskThatOneShardNearlyFills(t *testing.T) {
 		return node.getFileBytes(".table") < tableBytes*3/4
 	}
 	require.True(t, isFreed(300))
-	assert.True(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), isFreed(120))
+	require.True(t, isFreed(120))
 }

@@ -612,7 +612,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A purge passed `--max-shards` on a node that had missed a split](shard-limit-old-routes.md) | fixed |
 | [Shards kept two voters under a leader with two addresses in `--join`](shards-stay-at-two.md) | fixed |
 | [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](shared-corrupt-table-rebuild.md) | fixed |
-| [Just above its reserve, a node merges all shared tables at once, and never erases](shared-merge-still-futile.md) | open |
+| [Just above its reserve, a node merges all shared tables at once, and never erases](shared-merge-still-futile.md) | fixed |
 | [Three nodes with an upload fault that the probe misses delayed the backup by over 30 s](shared-upload-fault-exceeds-loss-bound.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](short-manifest-erases-tables.md) | fixed |
 | [Purges of 500 short spans took every node to three times its memory](short-spans-exceed-memory.md) | fixed |

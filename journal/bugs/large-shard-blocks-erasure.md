@@ -3,7 +3,7 @@
 State: partly fixed
 
 - Group: Erasure and access
-- Trigger: A node below its disk reserve has less free space than one table that a split has shared, or than the tables that an erasure must merge
+- Trigger: A node has less free space than one table from before cluster version 7 that a split has shared
 - Effect: Erasure waits, and the receipt names the node but not its disk
 - Workaround: Free space on that node
 
@@ -21,9 +21,8 @@ Reclamation already rewrote such tables one at a time, but only if at least 4% o
 **Fix:** If an erasure is due on a full disk and its tables do not fit together, each that has keys outside the shard is first rewritten alone, once no other shard uses it. Each rewrite returns its space,
 and the erasure then revises the tables in place. On real processes the purge was erased after 34 s if the row was the bound, and after 35 s if not (one run each).
 
-**Still open:** A single such table that exceeds the space for compactions. By reading, so is any other erasure that must merge more than fits, as for scattered point deletes. It is still repeated every two seconds,
-and the receipt does not name the disk. A fix would have to free a table in parts, or revise one that has the keys of another shard. That was not attempted.
+**Second fix:** [Bounded tables](../bounded-tables.md) replace that. Each fits in the reservation for compactions, and an erasure rewrites one at a time.
 
-**Cost:** The same bytes as the one large rewrite, at the priority of a reclamation. No format changes.
+**Still open:** A larger table from before cluster version 7, or from a larger disk, that a split has shared. Its rewrite is repeated every two seconds, and the receipt does not name the disk.
 
-**Tests:** `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` in `internal/simulation`. `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` is expected to fail.
+**Tests:** `TestPurgeIsErasedBesideSharedTablesThatFitOnlyOneAtATime` and `TestPurgeIsErasedBesideASharedTableThatExceedsTheFreeSpace` in `internal/simulation`. The latter's case without a bound is expected to fail.

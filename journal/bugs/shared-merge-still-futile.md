@@ -1,11 +1,6 @@
 # Just above its reserve, a node merges all shared tables at once, and never erases
 
-State: open
-
-- Group: Erasure and access
-- Trigger: After a split, a node has more free space than its reserve, but less than the shard's tables
-- Effect: Erasure waits, and repeats a rewrite that cannot fit
-- Workaround: Free space on that node
+State: fixed
 
 **Found by:** a model tester of the fix of [large-shard-blocks-erasure](large-shard-blocks-erasure.md), which misses this case. Release 0.12.0 has it too.
 
@@ -13,8 +8,8 @@ State: open
 
 **Cause:** Shared tables are rewritten one at a time only on a disk below its reserve. The one large rewrite fails, and frees its output again.
 
-**Fix:** None was tried. `selectTableOfSplit` could apply, and precede the erasure, whenever the erasure's output cannot fit.
+**Fix:** An erasure [rewrites one table at a time](../bounded-tables.md), and merges runs only if that fits.
 
-**Test:** The expected failure `TestPurgeIsErasedBesideSharedTablesJustAboveTheReserve` in `internal/simulation`.
+**Test:** `TestPurgeIsErasedBesideSharedTablesJustAboveTheReserve` in `internal/simulation`.
 
-**Cost:** None.
+**Cost:** One commit of the manifest per table.

@@ -3,9 +3,9 @@
 State: partly fixed
 
 - Group: Outages and crashes
-- Trigger: A follower is too slow, or one shard takes most of its disk
-- Effect: Its catch-up or compaction does not finish, so purges neither free nor erase its rows
-- Workaround: Free space, add a node, or lower the load or `--split-size`
+- Trigger: A follower is too slow for its shard's load
+- Effect: Its catch-up does not finish, so purges neither free nor erase its rows
+- Workaround: Add a node, or lower the load or `--split-size`
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -33,11 +33,11 @@ A leader now sends the estimate with each chunk, and only while it has an up-to-
 
 **What is left:** Nothing was tried for a follower that is slower than the load. Another program, or growth of the shard, can still take the freed space; the replica then waits like a corrupt one.
 
-A shard that takes most of a disk cannot be compacted there. On real processes, a disk of 240 MiB caught up with a shard of 200 MB in one table, but a purge of half of its rows
-freed nothing within 30 s. Its four peers of 300 MiB were freed. From 60 GiB on, the reservation holds a shard of the default size.
+**Third fix:** Until [bounded tables](../bounded-tables.md), a shard that took most of a disk could not be compacted there. On real processes, a disk of 240 MiB caught up with a shard of 200 MB in one table, but a purge of half of its rows
+freed nothing within 30 s. Its four peers of 300 MiB were freed.
 
 **Tests:** `TestReplicaMovesOffFullDisks`, `TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce`, `TestPurgeFreesASmallerDiskThatFilledFirst` and
 `TestShardSurvivesAPowerLossAfterAFollowerHasDiscardedItsOutdatedTables` in `internal/store`. `TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss` failed with the first attempt.
-The expected failure `TestPurgeFreesADiskThatOneShardNearlyFills` shows the shard that cannot be compacted. A slow follower has no test.
+`TestPurgeFreesADiskThatOneShardNearlyFills` covers the third fix. A slow follower has no test.
 
 **Cost:** A transfer keeps those write buffers in memory until it ends, even if they are flushed meanwhile. A replica that has discarded its tables must rejoin.
