@@ -113,3 +113,6 @@ func (store *Store) GetClientRefusal(id identity.ShardID) string {
 	}
 	return store.Repair.GetClientRefusal(id)
 }
+
+// HasWaitingReads reports whether a read of any replica waits for a confirmation, an apply or another write.
+func (store *Store) HasWaitingReads() bool { return store.host.HasWaitingReads() }

@@ -58,11 +58,16 @@ func (server *Server) delegateReceiving(connections []*framedConnection) {
 	}
 }
 
+// HasReceiveTask reports whether a task is about to post requests. Only the loop may call it.
+func (server *Server) HasReceiveTask() bool { return server.stages.receiveTaskCount > 0 }
+
 func (server *Server) submitReceiveTask(task *receiveTask) {
+	server.stages.receiveTaskCount++
 	server.unflushed.executor.Submit(env.TaskClient, func() {
 		startTime := server.Loop.GetMonotonicTime()
 		visitConnections(task.connections, func(connection *framedConnection) { connection.receiveRequests(&task.receiver) })
 		server.Loop.Post(func() {
+			server.stages.receiveTaskCount--
 			server.startCalls(task.calls, startTime)
 			for _, connection := range task.connections {
 				connection.isInTask = false

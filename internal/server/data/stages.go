@@ -16,6 +16,7 @@ const stageGroupSize = 12
 type loopStages struct {
 	readableConnections []*framedConnection
 	answeredWrites      []answeredWrite
+	receiveTaskCount    int
 	// shouldDelegate is Server.shouldDelegateReceiving, except in tests.
 	shouldDelegate func([]*framedConnection) bool
 	// encodeResponsesFunc is bound once, to avoid an allocation in each cycle.

@@ -1,13 +1,11 @@
 package data
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/server/guard"
 	"github.com/wilvane/tidemark/internal/server/metrics"
 	"github.com/wilvane/tidemark/internal/stagetrace"
@@ -111,23 +109,6 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 	return batch, err
 }
 
-// startCalls runs on the loop, for calls that another goroutine has admitted since the monotonic time startTime.
-func (server *Server) startCalls(calls []*streamCall, startTime time.Duration) {
-	queueTime := server.Loop.GetMonotonicTime() - startTime
-	for group := range slices.Chunk(calls, stageGroupSize) {
-		for _, call := range group {
-			prefetch.LoadValue(call)
-		}
-		for _, call := range group {
-			prefetch.LoadValue(call.request)
-		}
-		for _, call := range group {
-			call.request.ShortenCutoffTimeout(queueTime)
-			call.start()
-		}
-	}
-}
-
 // isLargeRequest reports whether ReserveMemory may wait for an encoded Request.
 func isLargeRequest(message []byte) bool {
 	byteCount, _ := guard.EstimateDecodedBytes((*pb.Request)(nil), message)
@@ -155,28 +136,6 @@ func (stream *clientStream) admitMessage(message []byte, startTime, deadline tim
 		call = nil
 	}
 	return call, nil
-}
-
-// start runs on the loop.
-func (call *streamCall) start() {
-	stream, server := call.stream, call.stream.server
-	server.Loop.CountRequest()
-	if server.scheduler.tryStart(call.request, call.chargedBytes) {
-		call.dispatchRequest()
-		return
-	}
-	queueTime := server.GetUptime()
-	server.scheduler.queueRequest(stream, call.request, call.chargedBytes, func(refusal *pb.Response) {
-		switch {
-		case refusal != nil:
-			call.queueResponse(refusal)
-		case stream.isClosed.Load():
-			call.queueResponse(&pb.Response{})
-		default:
-			call.request.ShortenCutoffTimeout(server.GetUptime() - queueTime)
-			call.dispatchRequest()
-		}
-	})
 }
 
 func (call *streamCall) dispatchRequest() {
