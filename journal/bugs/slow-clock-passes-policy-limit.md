@@ -1,11 +1,6 @@
-# While most clocks are behind, a policy passes `--max-size`, and later removes the rows
+# While most clocks were behind, a policy passed `--max-size`, and later removed the rows
 
-State: open
-
-- Group: Lost data and wrong answers
-- Trigger: Most clocks are behind during `retention set`
-- Effect: Its preview and limits omit the rows that became due within that error; the policy removes them later
-- Workaround: Correct the clocks first
+State: fixed
 
 **Found by:** a model tester of limits, roles and retention.
 
@@ -14,10 +9,13 @@ They were older than `--keep`: only rows that became due within the clocks' erro
 
 **Cause:** The preview and the limits take their cutoff from the node's time, which follows the step.
 
-**Fix:** An attempt took the latest time that any reference of the last 10 to 20 minutes implies. The reproduction was then refused, but because that cutoff is in the future, and without a preview.
+**Failed attempt:** It took the latest time that any reference of the last 10 to 20 minutes implies. The reproduction was then refused, but because that cutoff is in the future, and without a preview.
 That would refuse small policies too after every step backwards, including the correction of fast clocks, so it was undone. The shards' highest timestamps miss the rows of an idle shard.
-Left to try: measure the rows of a cutoff in the future, for the limits only.
 
-**Test:** The expected failure `TestSizeLimitOfAPolicyAppliesWhileTheClocksAreBehind` in `internal/simulation`.
+**Fix:** The preview and the limits use that latest time, and each shard lowers the cutoff to its own highest timestamp, which no row exceeds. So nothing waits for the future, and a small policy passes.
 
-**Cost:** None.
+A node that has not seen the step, because it started later or the step is over 10 to 20 minutes old, still takes the clocks for right.
+
+**Test:** `TestSizeLimitOfAPolicyAppliesWhileTheClocksAreBehind` in `internal/simulation`.
+
+**Cost:** For up to 20 minutes after fast clocks are corrected, the preview and limits also count the rows that are due by the fast clocks.

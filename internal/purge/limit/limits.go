@@ -42,13 +42,24 @@ type limitCheck struct {
 	checker *Checker
 	spans   []*pb.Span
 	cutoff  hlc.Timestamp
+	// clampsCutoff is that of MeasureRequest.
+	clampsCutoff bool
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
 // many bytes. It asks the shards' leaders for their uncompressed sizes, and for an estimate of the covered
 // rows only if those exceed the limit. It also refuses if that estimate needs longer than samplingTimeout.
 func (checker *Checker) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
-	check := &limitCheck{checker: checker, spans: spans, cutoff: cutoff}
+	(&limitCheck{checker: checker, spans: spans, cutoff: cutoff}).start(done)
+}
+
+// CheckPolicyLimits is CheckLimits for the rows that exist now. It accepts a cutoff in the future.
+func (checker *Checker) CheckPolicyLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	(&limitCheck{checker: checker, spans: spans, cutoff: cutoff, clampsCutoff: true}).start(done)
+}
+
+func (check *limitCheck) start(done func(*pb.Error)) {
+	checker, spans := check.checker, check.spans
 	parts := checker.divideByShard(spans)
 	if countShards(parts) <= int(checker.getLimits().MaxShardCount) {
 		check.checkParts(parts, done)
@@ -89,7 +100,7 @@ func (check *limitCheck) checkParts(parts []shardPart, done func(*pb.Error)) {
 			check.checkSize(parts, stored.ByteCount, done)
 		}
 	}
-	check.checker.measureParts(parts, check.cutoff, 0, func(response *purgepb.MeasureResponse) {
+	check.measureParts(parts, 0, func(response *purgepb.MeasureResponse) {
 		stored = response
 		finishStep(stored.Error)
 	})
@@ -125,7 +136,7 @@ func (check *limitCheck) checkSize(parts []shardPart, storedBytes uint64, done f
 		return
 	}
 	checker.stats.MeasuredCount++
-	checker.measureParts(parts, check.cutoff, maxBytes, func(covered *purgepb.MeasureResponse) {
+	check.measureParts(parts, maxBytes, func(covered *purgepb.MeasureResponse) {
 		switch {
 		case covered.ByteCount > maxBytes:
 			done(check.refusePurge("the purge removes an estimated %d bytes or more, above the limit of %d (%s)",
@@ -139,7 +150,7 @@ func (check *limitCheck) checkSize(parts []shardPart, storedBytes uint64, done f
 				if failure != nil {
 					done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge: %s", failure.Message))
 				} else {
-					checker.CheckLimits(check.spans, check.cutoff, done)
+					check.start(done)
 				}
 			})
 		}
@@ -169,7 +180,7 @@ func (checker *Checker) divideByShard(spans []*pb.Span) (parts []shardPart) {
 }
 
 // measureParts adds up one replica's answer for each part, and raises the part's latestTimestamp.
-func (checker *Checker) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(*purgepb.MeasureResponse)) {
+func (check *limitCheck) measureParts(parts []shardPart, limitBytes uint64, done func(*purgepb.MeasureResponse)) {
 	total, remainingCount := new(purgepb.MeasureResponse), len(parts)
 	for index, part := range parts {
 		candidates := []identity.NodeID{identity.NodeID(part.route.LeaderNodeId)}
@@ -182,9 +193,10 @@ func (checker *Checker) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 			candidates = candidates[1:]
 		}
 		request := &purgepb.MeasureRequest{
-			ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes, LatestTimestamp: part.latestTimestamp,
+			ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(check.cutoff), ClampsCutoff: check.clampsCutoff,
+			LimitBytes: limitBytes, LatestTimestamp: part.latestTimestamp,
 		}
-		checker.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
+		check.checker.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
 			parts[index].latestTimestamp = max(part.latestTimestamp, response.LatestTimestamp)
 			total.ByteCount += response.ByteCount
 			total.PreparedByteCount += response.PreparedByteCount
@@ -281,7 +293,10 @@ func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			respond(&purgepb.MeasureResponse{Error: failure, ByteCount: byteCount, PreparedByteCount: preparedBytes})
 		})
 	}
-	waitForCutoff := func(failure *pb.Error) {
+	waitForCutoff := func(state *shard.State, failure *pb.Error) {
+		if failure == nil && request.ClampsCutoff {
+			cutoff = min(cutoff, state.HighestTimestamp)
+		}
 		leader, byteCount := checker.findLeader(shardID, cutoff)
 		switch {
 		case failure != nil:
@@ -297,9 +312,15 @@ func (checker *Checker) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 	}
 	// Reaching the cutoff does not suffice: a later entry can load rows below it.
 	if latest := hlc.Timestamp(request.LatestTimestamp); latest != 0 {
-		options.Store.WaitForCutoff(shardID, latest, func(_ *shard.Machine, failure *pb.Error) { waitForCutoff(failure) })
+		options.Store.WaitForCutoff(shardID, latest, func(machine *shard.Machine, failure *pb.Error) {
+			if failure != nil {
+				measure(nil, failure)
+			} else {
+				waitForCutoff(machine.GetState(), nil)
+			}
+		})
 	} else {
-		options.Store.ReadState(shardID, nil, func(_ *shard.State, failure *pb.Error) { waitForCutoff(failure) })
+		options.Store.ReadState(shardID, nil, waitForCutoff)
 	}
 }
 

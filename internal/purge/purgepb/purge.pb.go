@@ -146,6 +146,8 @@ type MeasureRequest struct {
 	LatestTimestamp uint64 `protobuf:"fixed64,5,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
 	// If set, the recipient passes the request on to that node.
 	RelayedNodeId uint32 `protobuf:"varint,6,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
+	// The cutoff may be in the future, so the replica lowers it to its highest timestamp.
+	ClampsCutoff  bool `protobuf:"varint,70,opt,name=clamps_cutoff,json=clampsCutoff,proto3" json:"clamps_cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *MeasureRequest) GetRelayedNodeId() uint32 {
 		return x.RelayedNodeId
 	}
 	return 0
+}
+
+func (x *MeasureRequest) GetClampsCutoff() bool {
+	if x != nil {
+		return x.ClampsCutoff
+	}
+	return false
 }
 
 type MeasureResponse struct {
@@ -306,7 +315,7 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\arun_ids\x18\a \x03(\x06R\x06runIds\x12\"\n" +
 	"\rcutoff_run_id\x18\b \x01(\x06R\vcutoffRunId\x12\x1d\n" +
 	"\n" +
-	"key_cutoff\x18\t \x01(\x06R\tkeyCutoffJ\x04\b\x05\x10\x06\"\xe0\x01\n" +
+	"key_cutoff\x18\t \x01(\x06R\tkeyCutoffJ\x04\b\x05\x10\x06\"\x85\x02\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
@@ -314,7 +323,8 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\vlimit_bytes\x18\x04 \x01(\x04R\n" +
 	"limitBytes\x12)\n" +
 	"\x10latest_timestamp\x18\x05 \x01(\x06R\x0flatestTimestamp\x12&\n" +
-	"\x0frelayed_node_id\x18\x06 \x01(\rR\rrelayedNodeId\"\xbb\x01\n" +
+	"\x0frelayed_node_id\x18\x06 \x01(\rR\rrelayedNodeId\x12#\n" +
+	"\rclamps_cutoff\x18F \x01(\bR\fclampsCutoff\"\xbb\x01\n" +
 	"\x0fMeasureResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +

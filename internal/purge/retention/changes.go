@@ -96,7 +96,7 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 		case request.RefusesShortening:
 			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the change shortens the retention of the span, and refuses_shortening is set"))
 		default:
-			cutoff := subtractAge(service.Clock.GetPhysicalTime(), time.Duration(effect.KeepNanoseconds))
+			cutoff := subtractAge(service.getLatestTime(), time.Duration(effect.KeepNanoseconds))
 			response.Cutoff = uint64(cutoff)
 			if request.AllowLarge {
 				done(response, nil)
@@ -107,12 +107,24 @@ func (service *Service) admitChange(request *pb.ChangeRetentionRequest, change *
 	})
 }
 
+// getLatestTime returns the physical time or, after a recent step backwards of most clocks, the time without that step.
+// It is unknown which side was right, and a policy removes the rows that are due by either.
+func (service *Service) getLatestTime() hlc.Timestamp {
+	now := service.Clock.GetPhysicalTime()
+	if service.Clock.HasReference() {
+		if _, latest := service.Clock.GetRecentRange(); latest > now.Add(service.Clock.GetMaxOffset()) {
+			return latest
+		}
+	}
+	return now
+}
+
 // checkLimits applies the limits of a purge to the keys of span that no inner policy governs. Before version.InnerPolicyFences
 // it measures all of span, because an inner policy could be removed before the change commits.
 func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
 	parts := service.Coordinator.SkipLostSpans(span)
 	if service.CheckGate(version.InnerPolicyFences, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "limits without inner policies") != nil {
-		service.Limits.CheckLimits(parts, cutoff, done)
+		service.Limits.CheckPolicyLimits(parts, cutoff, done)
 		return
 	}
 	var policySpans []keyspan.Span
@@ -137,7 +149,7 @@ func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done fu
 			done(failure)
 			return
 		}
-		service.Limits.CheckLimits(service.Coordinator.SkipLostSpans(governed...), cutoff, done)
+		service.Limits.CheckPolicyLimits(service.Coordinator.SkipLostSpans(governed...), cutoff, done)
 	}
 	service.Coordinator.ListRetention(coordinator.RetentionCursor{Span: parts[0].GetKeySpan()}, addPage)
 }
