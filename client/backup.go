@@ -57,6 +57,12 @@ func (client *Client) DetachRepository(ctx context.Context, url string) error {
 	return err
 }
 
+// DetachDeletedRepository is DetachRepository for a repository whose files are gone, attached or not. Receipts then stop listing it.
+func (client *Client) DetachDeletedRepository(ctx context.Context, url string) error {
+	_, err := callBackups(ctx, client, pb.BackupsClient.DetachRepository, &pb.ChangeBackupsRequest{Url: url, IsDeleted: true})
+	return err
+}
+
 // GetBackupStatus describes the attached repository, and the cluster's last restore. It needs the role monitor.
 func (client *Client) GetBackupStatus(ctx context.Context) (*pb.BackupStatus, error) {
 	return callBackups(ctx, client, pb.BackupsClient.GetBackupStatus, &pb.GetBackupStatusRequest{})

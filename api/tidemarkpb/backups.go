@@ -74,6 +74,14 @@ func (cluster *ClusterStatus) DescribeBackupAge() string {
 // FencedLedgerMessage says what LEDGER_STATE_FENCED means for a purge.
 const FencedLedgerMessage = "may not apply to the backups, because another cluster has taken over their repository"
 
+// DescribeDetachment says what a detached repository means for the purge, without its URL.
+func (backup *PurgeBackup) DescribeDetachment() string {
+	if backup.LacksPurge {
+		return "is detached and may lack the purge, so a restore from it may return the rows"
+	}
+	return "is detached, and may hold the rows until its files are deleted"
+}
+
 // IsComplete reports whether the purge is erased, and no restore from the attached repository returns its rows.
 func (purge *Purge) IsComplete() bool {
 	return purge.GetState() == PurgeState_PURGE_STATE_ERASED &&

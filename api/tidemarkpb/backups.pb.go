@@ -92,8 +92,10 @@ type ChangeBackupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// For ScheduleBackups. A zero field keeps its value, or takes its default.
-	Schedule      *BackupSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Fence         *Fence          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Schedule *BackupSchedule `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Fence    *Fence          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// For DetachRepository, also of a repository that is detached already: its files are gone, so no receipt lists it any more.
+	IsDeleted     bool `protobuf:"varint,70,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *ChangeBackupsRequest) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *ChangeBackupsRequest) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 type GetBackupStatusRequest struct {
@@ -1377,11 +1386,13 @@ var File_api_tidemarkpb_backups_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\x8b\x01\n" +
+	"\x1capi/tidemarkpb/backups.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xaa\x01\n" +
 	"\x14ChangeBackupsRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.tidemark.v1.BackupScheduleR\bschedule\x12(\n" +
-	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x18\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18F \x01(\bR\tisDeleted\"\x18\n" +
 	"\x16GetBackupStatusRequest\"&\n" +
 	"\x12ListBackupsRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"G\n" +

@@ -233,7 +233,7 @@ type Purge struct {
 	Delays []*ErasureDelay `protobuf:"bytes,10,rep,name=delays,proto3" json:"delays,omitempty"`
 	// Opaque. They identify the last recovery of each of the purge's shards before it committed.
 	RecoveryIds []uint64 `protobuf:"fixed64,11,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
-	// The attached repository, while a file of it may hold a covered version.
+	// The attached repository and then the detached ones, while a file of theirs may hold a covered version.
 	Backups     []*PurgeBackup `protobuf:"bytes,30,rep,name=backups,proto3" json:"backups,omitempty"`
 	LedgerState LedgerState    `protobuf:"varint,31,opt,name=ledger_state,json=ledgerState,proto3,enum=tidemark.v1.LedgerState" json:"ledger_state,omitempty"`
 	// Set if a retention policy has made the purge.
@@ -389,10 +389,14 @@ func (x *Purge) GetHasHiddenKeys() bool {
 type PurgeBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	// When the last such file is due to be deleted. Zero while a legal hold keeps the versions.
+	// When the last such file is due to be deleted. Zero while a legal hold keeps the versions, and for a detached repository.
 	ExpirationTimestamp uint64 `protobuf:"fixed64,2,opt,name=expiration_timestamp,json=expirationTimestamp,proto3" json:"expiration_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The repository was detached, so its files no longer expire.
+	IsDetached bool `protobuf:"varint,70,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	// It was detached before its ledger was known to have the purge, so a restore from it may return the rows.
+	LacksPurge    bool `protobuf:"varint,71,opt,name=lacks_purge,json=lacksPurge,proto3" json:"lacks_purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeBackup) Reset() {
@@ -437,6 +441,20 @@ func (x *PurgeBackup) GetExpirationTimestamp() uint64 {
 		return x.ExpirationTimestamp
 	}
 	return 0
+}
+
+func (x *PurgeBackup) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
+	}
+	return false
+}
+
+func (x *PurgeBackup) GetLacksPurge() bool {
+	if x != nil {
+		return x.LacksPurge
+	}
+	return false
 }
 
 type ErasureDelay struct {
@@ -2038,10 +2056,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\abackups\x18\x1e \x03(\v2\x18.tidemark.v1.PurgeBackupR\abackups\x12;\n" +
 	"\fledger_state\x18\x1f \x01(\x0e2\x18.tidemark.v1.LedgerStateR\vledgerState\x12\x1b\n" +
 	"\tpolicy_id\x18( \x01(\tR\bpolicyId\x12&\n" +
-	"\x0fhas_hidden_keys\x18) \x01(\bR\rhasHiddenKeys\"R\n" +
+	"\x0fhas_hidden_keys\x18) \x01(\bR\rhasHiddenKeys\"\x94\x01\n" +
 	"\vPurgeBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x121\n" +
-	"\x14expiration_timestamp\x18\x02 \x01(\x06R\x13expirationTimestamp\"\x99\x01\n" +
+	"\x14expiration_timestamp\x18\x02 \x01(\x06R\x13expirationTimestamp\x12\x1f\n" +
+	"\vis_detached\x18F \x01(\bR\n" +
+	"isDetached\x12\x1f\n" +
+	"\vlacks_purge\x18G \x01(\bR\n" +
+	"lacksPurge\"\x99\x01\n" +
 	"\fErasureDelay\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +

@@ -237,24 +237,6 @@ func (service *Service) newAttachment(url string, ledger *repository.Ledger) *ba
 	return &backuppb.Attachment{Id: service.Random.Uint64() | 1, RepositoryId: ledger.GetID(), Sequence: ledger.State.Sequence, Status: status}
 }
 
-// DetachRepository ends the attachment. It succeeds if the cluster has none.
-func (service *Service) DetachRepository(request *pb.ChangeBackupsRequest, done func(*pb.BackupStatus, *pb.Error)) {
-	serveCall(service, done, func(task *task) (*pb.BackupStatus, error) {
-		url, err := task.beginChange(request.Url)
-		if err != nil {
-			return nil, err
-		}
-		err = updateSetting(task, attachmentSetting, newFencedChange(request.Fence), func(attachment *backuppb.Attachment) *pb.Error {
-			if attached := attachment.Status.GetRepository(); attached != nil && attached.Url != url {
-				return pb.NewInvalidError("the cluster writes to %s, not to %s", attached.Url, url)
-			}
-			attachment.Reset()
-			return nil
-		})
-		return task.GetStatus(), err
-	})
-}
-
 // probeNodes fails if a node that answers finds no repository, or another one, at the URL of request.
 func (task *task) probeNodes(request *backuppb.WorkRequest) error {
 	nodes := task.listActiveNodes()

@@ -101,9 +101,10 @@ type Service struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  map[*task]struct{}
-	// attachment and restore are the node's immutable copies of the settings. Each is nil while its setting is unset.
+	// attachment, restore and detached are the node's immutable copies of the settings. Each is nil while its setting is unset.
 	attachment *backuppb.Attachment
 	restore    *backuppb.RestoreRecord
+	detached   *backuppb.DetachedRepositories
 	// Each of these is set while its task runs.
 	isDriving, isCheckingRestore, isWatchingSuccession, isAnnouncingRestore, isRemovingStaleBounds bool
 	// ledgerCheckTime is the monotonic time from which CheckLedger checks again. checkedLedgerError is the status's error at its last success.
@@ -149,6 +150,7 @@ func New(options Options) *Service {
 	writeFailureMethod.Handle(options.Endpoint, service.handleWriteFailure)
 	watchSetting(service, attachmentSetting, &service.attachment)
 	watchSetting(service, restoreSetting, &service.restore)
+	watchSetting(service, detachedSetting, &service.detached)
 	service.Store.Scheduler.SetBackupProgressSource(service.getChangeProgress)
 	return service
 }

@@ -91,16 +91,6 @@ func (service *Service) isDetachedByRecovery() bool {
 	return slices.ContainsFunc(plans, (*recovery.Plan).GetDetachesBackup)
 }
 
-func (task *task) removeAttachment() {
-	id := task.attachment.Id
-	_ = updateSetting(task, attachmentSetting, nil, func(attachment *backuppb.Attachment) *pb.Error { // The caller repeats a failure.
-		if attachment.Id == id {
-			attachment.Reset()
-		}
-		return nil
-	})
-}
-
 // succeedWriter takes over the ledger of a predecessor. It first stores the receipts and marks that plans may have lost.
 func (task *task) succeedWriter(ledger *repository.Ledger, url string, plans recovery.History) error {
 	if err := task.mergeSettingsOnce(ledger); err != nil {

@@ -36,7 +36,7 @@ func newBackupCommand(app *app) *cobra.Command {
 		newRepositoryCommand(app, "create URL", "Write a base of all keys, and keep the repository's ledger current", app.createBackup),
 		newRepositoryCommand(app, "list URL", "Show the times that a repository can restore", app.listBackups),
 		newRepositoryCommand(app, "verify URL", "Read and check every file of a repository", app.verifyBackups),
-		newRepositoryCommand(app, "detach URL", "Stop writing to the repository, for good", app.detachRepository))
+		newBackupDetachCommand(app))
 	return command
 }
 
@@ -198,14 +198,4 @@ func (app *app) verifyBackups(ctx context.Context, cluster *client.Client, url s
 		}
 		printProgress("%d of %s are verified.", fileCount, formatCount(fileCount+page.RemainingFileCount, "file"))
 	}
-}
-
-func (app *app) detachRepository(ctx context.Context, cluster *client.Client, url string) error {
-	err := cluster.DetachRepository(ctx, url)
-	if err != nil {
-		return err
-	}
-	return app.printResult(map[string]any{"url": url}, func(writer io.Writer) {
-		printRow(writer, "The cluster has no repository. The files of "+url+" no longer expire, and later purges do not apply to them.")
-	})
 }

@@ -72,7 +72,7 @@ func TestRestoreHasTheBackupWithoutLaterPurges(t *testing.T) {
 	source.requireExit(exitSuccess, "delete-range", "--prefix", "held/", "--name", "held", "--yes")
 	source.requireExit(exitSuccess, "delete-range", "--prefix", "gone/", "--seal", "--name", "offboard", "--yes")
 	receipt := runJSON[purgeRecord](source, "purge", "wait", "offboard")
-	require.Equal(t, []purgeBackupRecord{{url, receipt.CommitTimestamp + uint64(30*24*time.Hour)}}, receipt.Backups)
+	require.Equal(t, []purgeBackupRecord{{URL: url, ExpirationTimestamp: receipt.CommitTimestamp + uint64(30*24*time.Hour)}}, receipt.Backups)
 	require.Equal(t, "recorded", receipt.LedgerState)
 	source.requireExit(exitSuccess, "backup", "verify", url)
 	source.waitForOutput("status", "s old, in "+url)

@@ -80,8 +80,10 @@ type delayRecord struct {
 
 type purgeBackupRecord struct {
 	URL string `json:"url"`
-	// ExpirationTimestamp is omitted under a legal hold.
+	// ExpirationTimestamp is omitted under a legal hold, and for a detached repository.
 	ExpirationTimestamp uint64 `json:"expiration_timestamp,string,omitempty"`
+	IsDetached          bool   `json:"is_detached,omitempty"`
+	LacksPurge          bool   `json:"lacks_purge,omitempty"`
 }
 
 // purgeRecord is the JSON form of a receipt.
@@ -119,7 +121,7 @@ func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
 		record.Keys = append(record.Keys, receiptKeyRecord{Key: text, KeyHex: hexText})
 	}
 	for _, backup := range purge.Backups {
-		record.Backups = append(record.Backups, purgeBackupRecord{backup.Url, backup.ExpirationTimestamp})
+		record.Backups = append(record.Backups, purgeBackupRecord{backup.Url, backup.ExpirationTimestamp, backup.IsDetached, backup.LacksPurge})
 	}
 	if purge.LedgerState != pb.LedgerState_LEDGER_STATE_UNSPECIFIED {
 		record.LedgerState = strings.ToLower(strings.TrimPrefix(purge.LedgerState.String(), "LEDGER_STATE_"))
@@ -306,12 +308,8 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 		for _, delay := range record.Delays {
 			printRow(writer, "Delay:", delay.Message)
 		}
-		for _, backup := range record.Backups {
-			until := "--keep after the release of their holds"
-			if backup.ExpirationTimestamp != 0 {
-				until = formatTime(backup.ExpirationTimestamp)
-			}
-			printRow(writer, "Backups:", backup.URL+" may hold the rows until "+until+" (ledger: "+record.LedgerState+")")
+		for _, backup := range purge.Backups {
+			printRow(writer, "Backups:", backup.Url+" "+describePurgeBackup(backup, record.LedgerState))
 		}
 		printRow(writer, "Newer rows:", newerRows)
 	})

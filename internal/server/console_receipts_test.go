@@ -56,6 +56,8 @@ func TestConsoleFollowsAReceiptAsPurgeStatusDoes(t *testing.T) {
 	page.searchPurges("unrecorded", `key "b/1"`)
 	page.waitForText("#search .erasure .bad", "a restore may return the rows")
 	require.Contains(t, runCommand(t, node, "", "purge status unrecorded --output json"), `"ledger_state": "pending"`)
+	runCommand(t, node, "", "backup detach "+url)
+	page.waitForText("#search .erasure .bad", "is detached and may lack the purge")
 }
 
 func TestConsoleNamesSealsAndPolicies(t *testing.T) {

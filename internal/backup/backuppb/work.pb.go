@@ -172,6 +172,113 @@ func (x *Attachment) GetMergedSettingsClusterId() uint64 {
 	return 0
 }
 
+// DetachedRepositories is the setting with the cluster's former repositories whose files may still exist.
+type DetachedRepositories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repositories  []*DetachedRepository  `protobuf:"bytes,1,rep,name=repositories,proto3" json:"repositories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetachedRepositories) Reset() {
+	*x = DetachedRepositories{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetachedRepositories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetachedRepositories) ProtoMessage() {}
+
+func (x *DetachedRepositories) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetachedRepositories.ProtoReflect.Descriptor instead.
+func (*DetachedRepositories) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DetachedRepositories) GetRepositories() []*DetachedRepository {
+	if x != nil {
+		return x.Repositories
+	}
+	return nil
+}
+
+type DetachedRepository struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Its ledger has every purge through this timestamp.
+	LedgerTimestamp uint64 `protobuf:"fixed64,2,opt,name=ledger_timestamp,json=ledgerTimestamp,proto3" json:"ledger_timestamp,omitempty"`
+	// The lowest watermark of Attachment.cleared. Their spans could keep purged keys.
+	ClearedTimestamp uint64 `protobuf:"fixed64,3,opt,name=cleared_timestamp,json=clearedTimestamp,proto3" json:"cleared_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DetachedRepository) Reset() {
+	*x = DetachedRepository{}
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetachedRepository) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetachedRepository) ProtoMessage() {}
+
+func (x *DetachedRepository) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetachedRepository.ProtoReflect.Descriptor instead.
+func (*DetachedRepository) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DetachedRepository) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *DetachedRepository) GetLedgerTimestamp() uint64 {
+	if x != nil {
+		return x.LedgerTimestamp
+	}
+	return 0
+}
+
+func (x *DetachedRepository) GetClearedTimestamp() uint64 {
+	if x != nil {
+		return x.ClearedTimestamp
+	}
+	return 0
+}
+
 // RestorePart lists the files that hold the rows of span at timestamp.
 type RestorePart struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +296,7 @@ type RestorePart struct {
 
 func (x *RestorePart) Reset() {
 	*x = RestorePart{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[1]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +308,7 @@ func (x *RestorePart) String() string {
 func (*RestorePart) ProtoMessage() {}
 
 func (x *RestorePart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[1]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +321,7 @@ func (x *RestorePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePart.ProtoReflect.Descriptor instead.
 func (*RestorePart) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{1}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestorePart) GetSpan() *tidemarkpb.Span {
@@ -270,7 +377,7 @@ type WriterEnd struct {
 
 func (x *WriterEnd) Reset() {
 	*x = WriterEnd{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +389,7 @@ func (x *WriterEnd) String() string {
 func (*WriterEnd) ProtoMessage() {}
 
 func (x *WriterEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +402,7 @@ func (x *WriterEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterEnd.ProtoReflect.Descriptor instead.
 func (*WriterEnd) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{2}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriterEnd) GetWriterClusterId() uint64 {
@@ -325,7 +432,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +444,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +457,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{3}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rollback) GetStartTimestamp() uint64 {
@@ -384,7 +491,7 @@ type PlanPage struct {
 
 func (x *PlanPage) Reset() {
 	*x = PlanPage{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +503,7 @@ func (x *PlanPage) String() string {
 func (*PlanPage) ProtoMessage() {}
 
 func (x *PlanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +516,7 @@ func (x *PlanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPage.ProtoReflect.Descriptor instead.
 func (*PlanPage) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanPage) GetStaleSpans() []*tidemarkpb.StaleSpan {
@@ -453,7 +560,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +572,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +585,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreRecord) GetId() uint64 {
@@ -614,7 +721,7 @@ type WorkRequest struct {
 
 func (x *WorkRequest) Reset() {
 	*x = WorkRequest{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +733,7 @@ func (x *WorkRequest) String() string {
 func (*WorkRequest) ProtoMessage() {}
 
 func (x *WorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[6]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +746,7 @@ func (x *WorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
 func (*WorkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{6}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkRequest) GetUrl() string {
@@ -733,7 +840,7 @@ type WorkResponse struct {
 
 func (x *WorkResponse) Reset() {
 	*x = WorkResponse{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +852,7 @@ func (x *WorkResponse) String() string {
 func (*WorkResponse) ProtoMessage() {}
 
 func (x *WorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[7]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +865,7 @@ func (x *WorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
 func (*WorkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{7}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkResponse) GetError() *tidemarkpb.Error {
@@ -800,7 +907,7 @@ type ChangeProgress struct {
 
 func (x *ChangeProgress) Reset() {
 	*x = ChangeProgress{}
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +919,7 @@ func (x *ChangeProgress) String() string {
 func (*ChangeProgress) ProtoMessage() {}
 
 func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_work_proto_msgTypes[8]
+	mi := &file_internal_backup_backuppb_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +932,7 @@ func (x *ChangeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProgress.ProtoReflect.Descriptor instead.
 func (*ChangeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{8}
+	return file_internal_backup_backuppb_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeProgress) GetAttachmentId() uint64 {
@@ -861,7 +968,13 @@ const file_internal_backup_backuppb_work_proto_rawDesc = "" +
 	"\x0fappend_sequence\x18\x14 \x01(\x04R\x0eappendSequence\x12!\n" +
 	"\fappend_token\x18\x15 \x01(\x06R\vappendToken\x122\n" +
 	"\x15previous_append_token\x18\x16 \x01(\x06R\x13previousAppendToken\x12;\n" +
-	"\x1amerged_settings_cluster_id\x18\x17 \x01(\x06R\x17mergedSettingsClusterId\"\xae\x02\n" +
+	"\x1amerged_settings_cluster_id\x18\x17 \x01(\x06R\x17mergedSettingsClusterId\"b\n" +
+	"\x14DetachedRepositories\x12J\n" +
+	"\frepositories\x18\x01 \x03(\v2&.tidemark.backup.v1.DetachedRepositoryR\frepositories\"~\n" +
+	"\x12DetachedRepository\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12)\n" +
+	"\x10ledger_timestamp\x18\x02 \x01(\x06R\x0fledgerTimestamp\x12+\n" +
+	"\x11cleared_timestamp\x18\x03 \x01(\x06R\x10clearedTimestamp\"\xae\x02\n" +
 	"\vRestorePart\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12+\n" +
@@ -934,54 +1047,57 @@ func file_internal_backup_backuppb_work_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_work_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_backup_backuppb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_backup_backuppb_work_proto_goTypes = []any{
 	(*Attachment)(nil),                       // 0: tidemark.backup.v1.Attachment
-	(*RestorePart)(nil),                      // 1: tidemark.backup.v1.RestorePart
-	(*WriterEnd)(nil),                        // 2: tidemark.backup.v1.WriterEnd
-	(*Rollback)(nil),                         // 3: tidemark.backup.v1.Rollback
-	(*PlanPage)(nil),                         // 4: tidemark.backup.v1.PlanPage
-	(*RestoreRecord)(nil),                    // 5: tidemark.backup.v1.RestoreRecord
-	(*WorkRequest)(nil),                      // 6: tidemark.backup.v1.WorkRequest
-	(*WorkResponse)(nil),                     // 7: tidemark.backup.v1.WorkResponse
-	(*ChangeProgress)(nil),                   // 8: tidemark.backup.v1.ChangeProgress
-	(*tidemarkpb.BackupStatus)(nil),          // 9: tidemark.v1.BackupStatus
-	(*directorypb.Watermarks)(nil),           // 10: tidemark.directory.v1.Watermarks
-	(*tidemarkpb.Span)(nil),                  // 11: tidemark.v1.Span
-	(*Run)(nil),                              // 12: tidemark.backup.v1.Run
-	(*tidemarkpb.StaleSpan)(nil),             // 13: tidemark.v1.StaleSpan
-	(*tidemarkpb.Restore)(nil),               // 14: tidemark.v1.Restore
-	(*tidemarkpb.RestoreClusterRequest)(nil), // 15: tidemark.v1.RestoreClusterRequest
-	(*LostPeriod)(nil),                       // 16: tidemark.backup.v1.LostPeriod
-	(*tidemarkpb.Error)(nil),                 // 17: tidemark.v1.Error
-	(*Piece)(nil),                            // 18: tidemark.backup.v1.Piece
+	(*DetachedRepositories)(nil),             // 1: tidemark.backup.v1.DetachedRepositories
+	(*DetachedRepository)(nil),               // 2: tidemark.backup.v1.DetachedRepository
+	(*RestorePart)(nil),                      // 3: tidemark.backup.v1.RestorePart
+	(*WriterEnd)(nil),                        // 4: tidemark.backup.v1.WriterEnd
+	(*Rollback)(nil),                         // 5: tidemark.backup.v1.Rollback
+	(*PlanPage)(nil),                         // 6: tidemark.backup.v1.PlanPage
+	(*RestoreRecord)(nil),                    // 7: tidemark.backup.v1.RestoreRecord
+	(*WorkRequest)(nil),                      // 8: tidemark.backup.v1.WorkRequest
+	(*WorkResponse)(nil),                     // 9: tidemark.backup.v1.WorkResponse
+	(*ChangeProgress)(nil),                   // 10: tidemark.backup.v1.ChangeProgress
+	(*tidemarkpb.BackupStatus)(nil),          // 11: tidemark.v1.BackupStatus
+	(*directorypb.Watermarks)(nil),           // 12: tidemark.directory.v1.Watermarks
+	(*tidemarkpb.Span)(nil),                  // 13: tidemark.v1.Span
+	(*Run)(nil),                              // 14: tidemark.backup.v1.Run
+	(*tidemarkpb.StaleSpan)(nil),             // 15: tidemark.v1.StaleSpan
+	(*tidemarkpb.Restore)(nil),               // 16: tidemark.v1.Restore
+	(*tidemarkpb.RestoreClusterRequest)(nil), // 17: tidemark.v1.RestoreClusterRequest
+	(*LostPeriod)(nil),                       // 18: tidemark.backup.v1.LostPeriod
+	(*tidemarkpb.Error)(nil),                 // 19: tidemark.v1.Error
+	(*Piece)(nil),                            // 20: tidemark.backup.v1.Piece
 }
 var file_internal_backup_backuppb_work_proto_depIdxs = []int32{
-	9,  // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
-	10, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
-	11, // 2: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
-	12, // 3: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
-	12, // 4: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
-	3,  // 5: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
-	2,  // 6: tidemark.backup.v1.RestorePart.writer_ends:type_name -> tidemark.backup.v1.WriterEnd
-	13, // 7: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
-	14, // 8: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
-	11, // 9: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
-	15, // 10: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
-	16, // 11: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
-	12, // 12: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
-	12, // 13: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
-	1,  // 14: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
-	1,  // 15: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
-	5,  // 16: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
-	17, // 17: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
-	12, // 18: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
-	18, // 19: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 0: tidemark.backup.v1.Attachment.status:type_name -> tidemark.v1.BackupStatus
+	12, // 1: tidemark.backup.v1.Attachment.cleared:type_name -> tidemark.directory.v1.Watermarks
+	2,  // 2: tidemark.backup.v1.DetachedRepositories.repositories:type_name -> tidemark.backup.v1.DetachedRepository
+	13, // 3: tidemark.backup.v1.RestorePart.span:type_name -> tidemark.v1.Span
+	14, // 4: tidemark.backup.v1.RestorePart.base:type_name -> tidemark.backup.v1.Run
+	14, // 5: tidemark.backup.v1.RestorePart.changes:type_name -> tidemark.backup.v1.Run
+	5,  // 6: tidemark.backup.v1.RestorePart.rollbacks:type_name -> tidemark.backup.v1.Rollback
+	4,  // 7: tidemark.backup.v1.RestorePart.writer_ends:type_name -> tidemark.backup.v1.WriterEnd
+	15, // 8: tidemark.backup.v1.PlanPage.stale_spans:type_name -> tidemark.v1.StaleSpan
+	16, // 9: tidemark.backup.v1.RestoreRecord.restore:type_name -> tidemark.v1.Restore
+	13, // 10: tidemark.backup.v1.RestoreRecord.finished_spans:type_name -> tidemark.v1.Span
+	17, // 11: tidemark.backup.v1.RestoreRecord.request:type_name -> tidemark.v1.RestoreClusterRequest
+	18, // 12: tidemark.backup.v1.RestoreRecord.earlier_lost_periods:type_name -> tidemark.backup.v1.LostPeriod
+	14, // 13: tidemark.backup.v1.WorkRequest.write_base:type_name -> tidemark.backup.v1.Run
+	14, // 14: tidemark.backup.v1.WorkRequest.verify_files:type_name -> tidemark.backup.v1.Run
+	3,  // 15: tidemark.backup.v1.WorkRequest.find_first_key:type_name -> tidemark.backup.v1.RestorePart
+	3,  // 16: tidemark.backup.v1.WorkRequest.restore_rows:type_name -> tidemark.backup.v1.RestorePart
+	7,  // 17: tidemark.backup.v1.WorkRequest.record:type_name -> tidemark.backup.v1.RestoreRecord
+	19, // 18: tidemark.backup.v1.WorkResponse.error:type_name -> tidemark.v1.Error
+	14, // 19: tidemark.backup.v1.WorkResponse.run:type_name -> tidemark.backup.v1.Run
+	20, // 20: tidemark.backup.v1.ChangeProgress.pieces:type_name -> tidemark.backup.v1.Piece
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_work_proto_init() }
@@ -996,7 +1112,7 @@ func file_internal_backup_backuppb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_work_proto_rawDesc), len(file_internal_backup_backuppb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

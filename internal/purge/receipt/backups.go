@@ -12,6 +12,8 @@ import (
 type Backups interface {
 	// GetBackupState returns the node's copy. That is nil without a repository, and the zero state during a restore.
 	GetBackupState() *BackupState
+	// ListDetachedRepositories returns the former repositories whose files may still exist.
+	ListDetachedRepositories() []DetachedRepository
 	// SyncBackupState succeeds once that copy reflects every change that had succeeded before the call.
 	SyncBackupState(done func(*pb.Error))
 	// WaitForMarks succeeds once the ledger, if there is one, has every mark that was stored before the call.
@@ -25,11 +27,12 @@ type Backups interface {
 // absentBackups applies until SetBackups.
 type absentBackups struct{}
 
-func (absentBackups) GetBackupState() *BackupState         { return nil }
-func (absentBackups) SyncBackupState(done func(*pb.Error)) { done(nil) }
-func (absentBackups) WaitForMarks(done func(*pb.Error))    { done(nil) }
-func (absentBackups) CheckLedger(done func(*pb.Error))     { done(nil) }
-func (absentBackups) GetRestoreTimestamp() hlc.Timestamp   { return 0 }
+func (absentBackups) GetBackupState() *BackupState                   { return nil }
+func (absentBackups) ListDetachedRepositories() []DetachedRepository { return nil }
+func (absentBackups) SyncBackupState(done func(*pb.Error))           { done(nil) }
+func (absentBackups) WaitForMarks(done func(*pb.Error))              { done(nil) }
+func (absentBackups) CheckLedger(done func(*pb.Error))               { done(nil) }
+func (absentBackups) GetRestoreTimestamp() hlc.Timestamp             { return 0 }
 
 // SetBackups is called before the loop runs.
 func (service *Service) SetBackups(backups Backups) { service.backups = backups }
@@ -45,6 +48,12 @@ type BackupState struct {
 	Cleared watermark.Map
 }
 
+// DetachedRepository has every purge through LedgerTimestamp in its ledger, and no history from below ClearedTimestamp.
+type DetachedRepository struct {
+	URL                               string
+	LedgerTimestamp, ClearedTimestamp hlc.Timestamp
+}
+
 // getRepositoryLimit returns watermarks that cover only the purges whose receipts the repository no longer needs.
 func (service *Service) getRepositoryLimit() watermark.Map {
 	state, now := service.backups.GetBackupState(), service.options.Clock.GetPhysicalTime()
@@ -54,8 +63,19 @@ func (service *Service) getRepositoryLimit() watermark.Map {
 	return watermark.ComputeMin(state.Cleared, watermark.Map{Base: min(state.LedgerTimestamp, now.Add(-state.Keep))})
 }
 
-// describeBackups sets the ledger state of purge, and names the repository while that can hold its rows.
+// describeBackups sets the ledger state of purge, and names the repositories that can hold its rows.
 func (progress *Progress) describeBackups(purge *pb.Purge) {
+	purge.Backups = nil
+	progress.describeAttachedBackups(purge)
+	for _, detached := range progress.detached {
+		commit := hlc.Timestamp(purge.CommitTimestamp)
+		if lacksPurge := commit > detached.LedgerTimestamp; lacksPurge || commit > detached.ClearedTimestamp {
+			purge.Backups = append(purge.Backups, &pb.PurgeBackup{Url: detached.URL, IsDetached: true, LacksPurge: lacksPurge})
+		}
+	}
+}
+
+func (progress *Progress) describeAttachedBackups(purge *pb.Purge) {
 	state, commit := progress.backups, hlc.Timestamp(purge.CommitTimestamp)
 	switch {
 	case state == nil || state.URL == "":

@@ -31,6 +31,7 @@ type Progress struct {
 	recoveries           recovery.History
 	isRecoveryUnfinished bool
 	backups              *BackupState
+	detached             []DetachedRepository
 	// restoreTimestamp is the result of Backups.GetRestoreTimestamp.
 	restoreTimestamp hlc.Timestamp
 }
@@ -66,7 +67,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 			history: options.Holds.GetRetention().History, holds: options.Holds.ListHolds(), endedRegressions: evidence.EndedRegressions,
 			recoveries: options.Directory.GetRecoveries(), isRecoveryUnfinished: options.Directory.IsRecoveryUnfinished(),
 			defaultDeadline: options.Holds.GetFirstErasureDeadline(), backups: service.backups.GetBackupState(),
-			restoreTimestamp: service.backups.GetRestoreTimestamp(),
+			detached: service.backups.ListDetachedRepositories(), restoreTimestamp: service.backups.GetRestoreTimestamp(),
 		}
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{

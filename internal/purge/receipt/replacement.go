@@ -114,7 +114,8 @@ func (pass *replacement) readErased(keys [][]byte, done func([]*shardpb.Receipt,
 			for _, receipt := range receipts {
 				purge := receipt.ToPurge()
 				pass.progress.DescribeErasure(purge)
-				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isMarked[purge.Id] && len(purge.Backups) == 0 {
+				isInBackups := len(purge.Backups) > 0 && !purge.Backups[0].IsDetached // A detached repository never expires.
+				if purge.State == pb.PurgeState_PURGE_STATE_ERASED && !isMarked[purge.Id] && !isInBackups {
 					erased = append(erased, receipt)
 				}
 			}

@@ -199,12 +199,23 @@ func (console *console) describePurges(purges []*pb.Purge, limit int) *consolePu
 
 // describeBackups returns the fields Backups and IsRestorable.
 func describeBackups(purge *pb.Purge) (text string, isRestorable bool) {
+	text, isRestorable = describeAttachedBackups(purge)
+	for _, backup := range purge.Backups {
+		if backup.IsDetached {
+			text = strings.TrimPrefix(text+"; "+escapeLabel(backup.Url)+" "+backup.DescribeDetachment(), "; ")
+			isRestorable = isRestorable || backup.LacksPurge
+		}
+	}
+	return text, isRestorable
+}
+
+func describeAttachedBackups(purge *pb.Purge) (text string, isRestorable bool) {
 	switch {
 	case purge.LedgerState == pb.LedgerState_LEDGER_STATE_FENCED:
 		return "a restore may return the rows: the purge " + pb.FencedLedgerMessage, true
 	case purge.LedgerState == pb.LedgerState_LEDGER_STATE_PENDING:
 		return "a restore may return the rows: the ledger of the backups is not known to have the purge", true
-	case len(purge.Backups) == 0:
+	case len(purge.Backups) == 0 || purge.Backups[0].IsDetached:
 		return "", false
 	case purge.Backups[0].ExpirationTimestamp == 0:
 		return "the backups may hold the rows while a legal hold keeps them", false

@@ -89,12 +89,16 @@ class Purge(_message.Message):
     def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ..., backups: _Optional[_Iterable[_Union[PurgeBackup, _Mapping]]] = ..., ledger_state: _Optional[_Union[LedgerState, str]] = ..., policy_id: _Optional[str] = ..., has_hidden_keys: bool = ...) -> None: ...
 
 class PurgeBackup(_message.Message):
-    __slots__ = ("url", "expiration_timestamp")
+    __slots__ = ("url", "expiration_timestamp", "is_detached", "lacks_purge")
     URL_FIELD_NUMBER: _ClassVar[int]
     EXPIRATION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    IS_DETACHED_FIELD_NUMBER: _ClassVar[int]
+    LACKS_PURGE_FIELD_NUMBER: _ClassVar[int]
     url: str
     expiration_timestamp: int
-    def __init__(self, url: _Optional[str] = ..., expiration_timestamp: _Optional[int] = ...) -> None: ...
+    is_detached: bool
+    lacks_purge: bool
+    def __init__(self, url: _Optional[str] = ..., expiration_timestamp: _Optional[int] = ..., is_detached: bool = ..., lacks_purge: bool = ...) -> None: ...
 
 class ErasureDelay(_message.Message):
     __slots__ = ("reason", "message", "node_ids", "hold_name")

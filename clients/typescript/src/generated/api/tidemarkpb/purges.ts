@@ -238,6 +238,8 @@ export interface Purge {
 export interface PurgeBackup {
   url: string;
   expirationTimestamp: bigint;
+  isDetached: boolean;
+  lacksPurge: boolean;
 }
 
 export interface ErasureDelay {
@@ -682,7 +684,7 @@ export const Purge: MessageFns<Purge> = {
 };
 
 function createBasePurgeBackup(): PurgeBackup {
-  return { url: "", expirationTimestamp: 0n };
+  return { url: "", expirationTimestamp: 0n, isDetached: false, lacksPurge: false };
 }
 
 export const PurgeBackup: MessageFns<PurgeBackup> = {
@@ -695,6 +697,12 @@ export const PurgeBackup: MessageFns<PurgeBackup> = {
         throw new globalThis.Error("value provided for field message.expirationTimestamp of type fixed64 too large");
       }
       writer.uint32(17).fixed64(message.expirationTimestamp);
+    }
+    if (message.isDetached !== false) {
+      writer.uint32(560).bool(message.isDetached);
+    }
+    if (message.lacksPurge !== false) {
+      writer.uint32(568).bool(message.lacksPurge);
     }
     return writer;
   },
@@ -728,6 +736,22 @@ export const PurgeBackup: MessageFns<PurgeBackup> = {
             message.expirationTimestamp = reader.fixed64() as bigint;
             continue;
           }
+          case 70: {
+            if (tag !== 560) {
+              break;
+            }
+
+            message.isDetached = reader.bool();
+            continue;
+          }
+          case 71: {
+            if (tag !== 568) {
+              break;
+            }
+
+            message.lacksPurge = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -749,6 +773,8 @@ export const PurgeBackup: MessageFns<PurgeBackup> = {
     message.expirationTimestamp = (object.expirationTimestamp !== undefined && object.expirationTimestamp !== null)
       ? BigInt(object.expirationTimestamp)
       : 0n;
+    message.isDetached = object.isDetached ?? false;
+    message.lacksPurge = object.lacksPurge ?? false;
     return message;
   },
 };
