@@ -983,7 +983,10 @@ type CreateHoldRequest struct {
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
 	Fence           *Fence `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Fail with PRECONDITION_FAILED if no hold has the name.
-	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// An expiring hold also lets its owner read, without read-held, the timestamps that are within the history at its creation.
+	// It needs what an undo does: read, write and range-delete on the span.
+	IsForUndo     bool `protobuf:"varint,70,opt,name=is_for_undo,json=isForUndo,proto3" json:"is_for_undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1059,13 @@ func (x *CreateHoldRequest) GetFence() *Fence {
 func (x *CreateHoldRequest) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *CreateHoldRequest) GetIsForUndo() bool {
+	if x != nil {
+		return x.IsForUndo
 	}
 	return false
 }
@@ -2102,7 +2112,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x14expiration_timestamp\x18\x04 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
 	"\tprincipal\x18\x05 \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"\xe0\x01\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"\x80\x02\n" +
 	"\x11CreateHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
@@ -2110,7 +2120,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12(\n" +
 	"\x05fence\x18\x05 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x06 \x01(\bR\tisRenewal\"\x12\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\x12\x1e\n" +
+	"\vis_for_undo\x18F \x01(\bR\tisForUndo\"\x12\n" +
 	"\x10ListHoldsRequest\"<\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"R\n" +

@@ -780,6 +780,18 @@ func (m *CreateHoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForUndo {
+		i--
+		if m.IsForUndo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsRenewal {
 		i--
 		if m.IsRenewal {
@@ -2026,6 +2038,9 @@ func (m *CreateHoldRequest) SizeVT() (n int) {
 	}
 	if m.IsRenewal {
 		n += 2
+	}
+	if m.IsForUndo {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4309,6 +4324,26 @@ func (m *CreateHoldRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForUndo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForUndo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8290,6 +8325,26 @@ func (m *CreateHoldRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForUndo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForUndo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

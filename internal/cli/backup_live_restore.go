@@ -141,7 +141,7 @@ func (restore *restoreCommand) runLiveRestore(ctx context.Context, cluster *clie
 	if len(purgeIDs) == 0 || restore.allowsLostDeletes {
 		defer runner.StartTemporaryJobs(ctx, []keyspan.Span{span}, asOf)()
 	} else {
-		_, release, err := restore.holdHistory(ctx, span, asOf)
+		_, release, err := runner.HoldHistory(ctx, span, asOf)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -122,7 +123,8 @@ func (app *app) newImporter(ctx context.Context) (*importer.Importer, error) {
 	}
 	app.addEndpoints(routes)
 	return &importer.Importer{
-		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false), HoldHistory: app.holdHistory,
+		Cluster: cluster, Routes: routes, PrintNotice: app.printProgress, OnProgress: app.makeProgressPrinter(false),
+		HoldHistory: undoHolder{app, sync.OnceValues(app.connectPurges)}.holdHistory,
 	}, nil
 }
 

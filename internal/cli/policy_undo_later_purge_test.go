@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 )
 
@@ -22,7 +21,7 @@ func TestUndoOfAPolicyWhosePlannedPurgesLeaveTheHistoryLoadsItsLaterPurge(t *tes
 		runner.putRow("a/y/1", "value")
 		runner.waitUntil(func() bool { return len(runner.listPurgeRecords("a/y/1")) > 0 })
 	}, "purge", "undo", first.PolicyID)
-	assert.Equal(knownbug.ExpectFailure(t, "policy-undo-ignores-later-purges"), exitSuccess, result.exitCode, result.stderr)
-	runner.requireExit(exitSuccess, "purge", "undo", first.PolicyID, "--yes")
+	assert.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	assert.Contains(t, result.stderr, "so they are not undone: "+first.PurgeID)
 	runner.requireRows("a/", "a/y/1=value")
 }

@@ -141,13 +141,25 @@ func (app *app) describeUndo(undo *importer.Undo, receiptCount int) (summary str
 	return summary, record
 }
 
+// undoHolder creates the holds of one command. They share a connection, because a user has few.
+type undoHolder struct {
+	app           *app
+	connectPurges func() (pb.PurgesClient, error)
+}
+
 // holdHistory is an Importer.HoldHistory.
-func (app *app) holdHistory(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
+func (holder undoHolder) holdHistory(ctx context.Context, span keyspan.Span, timestamp client.Timestamp,
 ) (held client.Timestamp, release func(isInterrupted bool), _ error) {
+	app := holder.app
+	purges, err := holder.connectPurges()
+	if err != nil {
+		return 0, nil, err
+	}
 	request := &pb.CreateHoldRequest{
 		Name: makeHoldName("undo"), Span: pb.NewSpan(span), Timestamp: uint64(timestamp), DurationSeconds: uint32(defaultHoldDuration / time.Second),
+		IsForUndo: true,
 	}
-	hold, err := app.keepHold(ctx, request)
+	hold, err := app.keepHoldThrough(ctx, purges, request)
 	switch {
 	case getExitCode(err) == exitPermissionDenied:
 		return 0, nil, exitError{fmt.Errorf("%w: %w", importer.ErrHoldDenied, err), exitPermissionDenied}

@@ -31,6 +31,11 @@ func (app *app) keepHold(ctx context.Context, request *pb.CreateHoldRequest) (*r
 	if err != nil {
 		return nil, err
 	}
+	return app.keepHoldThrough(ctx, purges, request)
+}
+
+// keepHoldThrough is keepHold with a connection that several holds can share.
+func (app *app) keepHoldThrough(ctx context.Context, purges pb.PurgesClient, request *pb.CreateHoldRequest) (*renewedHold, error) {
 	created, err := callFleet(ctx, app, purges.CreateHold, request)
 	if getExitCode(err) == exitOutcomeUnknown { // The hold expires, and the command has done nothing else.
 		err = exitError{err, exitUnavailable}

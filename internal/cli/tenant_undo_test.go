@@ -7,12 +7,11 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -56,10 +55,8 @@ func TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks(t *testing.T) {
 	timestamp := fmt.Sprint(cluster.putRow("other", "value"))
 	cluster.waitUntilForgotten("other", timestamp)
 	cluster.requireExit(exitSuccess, "limit", "remove", "--prefix", "a/")
-	assert.Equal(knownbug.ExpectFailure(t, "tenant-undo-releases-marked-rows"), exitSuccess, <-exitCode, &output)
-
-	cluster.runWithInput("", "purge", "undo", policyID, "--yes")
-	require.Equal(t, firstRowCount+1, len(cluster.readRows("scan", "--prefix", "a/")), "the rows after the administrator's rerun")
+	require.Equal(t, exitSuccess, <-exitCode, &output)
+	require.Equal(t, firstRowCount+1, len(cluster.readRows("scan", "--prefix", "a/")))
 }
 
 // The command cannot tell which marks were stored before a revocation.
@@ -75,4 +72,41 @@ func TestUndoKeepsItsHoldIfAMarkIsDenied(t *testing.T) {
 	revoke := afterPolicyStop(func() { cluster.requireExit(exitSuccess, "role", "revoke", "tenant", "write", "--prefix", "a/") })
 	require.Equal(t, exitOutcomeUnknown, Run(arguments, nil, io.Discard, revoke))
 	require.Contains(t, cluster.requireExit(exitSuccess, "hold", "list").stdout, "undo-")
+}
+
+// Only a legal hold still keeps the rows when the undo creates its own.
+func TestUndoOfATenantMarksNoPurgeThatLeavesTheHistoryAtThePrompt(t *testing.T) {
+	t.Parallel()
+	cluster := startTenantCluster(t, "read,write,range-delete,hold", "a/")
+	cluster.requireExit(exitSuccess, "hold", "create", "--prefix", "a/", "--name", "case")
+	cluster.putRow("a/1", "value")
+	cluster.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--name", "mistake", "--yes")
+	result := cluster.runWithDelayedAnswer(func() {
+		require.NoError(t, cluster.Kill())
+		localtest.StartCluster(t, local.Options{
+			Directory: filepath.Dir(cluster.Nodes[0].DataDirectory), CertsDirectory: cluster.certsDirectory,
+			Settings: []string{"--history=2s", "--erasure-deadline=24h"},
+		})
+		timestamp := fmt.Sprint(cluster.putRow("a/2", "value"))
+		cluster.waitUntil(func() bool {
+			cluster.putRow("a/2", "value")
+			return cluster.runWithInput("", "get", "a/2", "--at", timestamp, "--user", "app").exitCode == exitPermissionDenied
+		})
+	}, "purge", "undo", "mistake", "--user", "app")
+	require.Equal(t, exitPermissionDenied, result.exitCode, result.stderr)
+	require.NotEqual(t, "undone", runJSON[purgeRecord](cluster.commandRunner, "purge", "status", "mistake").State)
+}
+
+func TestHoldForAnUndoNeedsThePermissionsOfAnUndo(t *testing.T) {
+	t.Parallel()
+	cluster := startTenantCluster(t, "read,write,range-delete", "a/", "c/")
+	cluster.requireExit(exitSuccess, "role", "grant", "tenant", "read", "--start", "a/", "--end", "d")
+	cluster.requireExit(exitSuccess, "role", "wait")
+	deletes := `{"op": "delete_range", "prefix": "a/"}` + "\n" + `{"op": "delete_range", "prefix": "c/"}` + "\n"
+	cluster.exportRows("a/", 600)
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, deletes), "--name", "mistake")
+	results := cluster.startLimitedUndo("mistake")
+	require.Equal(t, 2, strings.Count(cluster.requireExit(exitSuccess, "hold", "list").stdout, "undo-"), "no hold has the keys between the grants")
+	cluster.removeUndoLimit()
+	require.Equal(t, exitSuccess, (<-results).exitCode)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
 
-func TestUndoOfManyKeysWhoseHoldsAreTooOldLoadsItsRows(t *testing.T) {
+func TestUndoOfManyKeysWhoseHoldsAreTooOldMarksNothing(t *testing.T) {
 	t.Parallel()
 	cluster := startTenantCluster(t, "read,write,range-delete,read-held", "a/")
 	cluster.requireExit(exitSuccess, "hold", "create", "--prefix", "a/", "--name", "case")
@@ -32,6 +32,9 @@ func TestUndoOfManyKeysWhoseHoldsAreTooOldLoadsItsRows(t *testing.T) {
 		cluster.waitUntilForgotten("other", cluster.putRow("other", "value"))
 	}
 	result := cluster.runWithInput("", "purge", "undo", "mistake", "--yes", "--user", "app")
-	require.Contains(t, result.stderr, "has no hold")
-	assert.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	require.Equal(t, exitPermissionDenied, result.exitCode, result.stderr)
+	assert.Contains(t, result.stderr, "no hold permission")
+	assert.NotEqual(t, "undone", runJSON[purgeRecord](cluster.commandRunner, "purge", "status", "mistake").State)
+	cluster.requireExit(exitSuccess, "purge", "undo", "mistake", "--yes")
+	cluster.requireRows("a/", "a/0000=value")
 }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestUndoOfManyKeysInFewGrantsFitsTheHoldQuota(t *testing.T) {
@@ -32,17 +30,24 @@ func TestUndoOfManyKeysInFewGrantsFitsTheHoldQuota(t *testing.T) {
 	assert.Equal(t, exitSuccess, result.exitCode, result.stderr)
 }
 
-func TestUndoOfATenantHoldsManySeparateSpans(t *testing.T) {
+func TestUndoOfATenantHoldsManySeparateSpansOrMarksNothing(t *testing.T) {
 	t.Parallel()
-	var prefixes []string
-	var deletes strings.Builder
-	for index := range 17 {
-		prefixes = append(prefixes, fmt.Sprintf("a/%d/", index))
-		fmt.Fprintf(&deletes, `{"op": "delete_range", "prefix": %q}`+"\n", prefixes[index])
+	var prefixes, deletes []string
+	for index := range 65 {
+		prefixes = append(prefixes, fmt.Sprintf("a/%02d/", index))
+		deletes = append(deletes, fmt.Sprintf(`{"op": "delete_range", "prefix": %q}`+"\n", prefixes[index]))
 	}
-	cluster := startTenantCluster(t, "read,write,range-delete,read-held,hold", prefixes...)
-	cluster.putRow("a/0/1", "value")
-	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, deletes.String()), "--name", "mistake")
+	cluster := startTenantCluster(t, "read,write,range-delete", prefixes...)
+	cluster.putRow("a/00/1", "value")
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, strings.Join(deletes[:17], "")), "--name", "mistake")
 	result := cluster.requireExit(exitSuccess, "purge", "undo", "mistake", "--yes", "--user", "app")
-	assert.NotContains(knownbug.ExpectFailure(t, "separate-spans-get-no-hold"), result.stderr, "no hold")
+	assert.NotContains(t, result.stderr, "no hold")
+	cluster.requireRows("a/", "a/00/1=value")
+
+	cluster.requireExit(exitSuccess, "batch", writeTestFile(t, strings.Join(deletes, "")), "--name", "wide")
+	result = cluster.requireExit(exitPermissionDenied, "purge", "undo", "wide", "--yes", "--user", "app")
+	assert.Contains(t, result.stderr, "more than 64 holds")
+	assert.NotEqual(t, "undone", runJSON[purgeRecord](cluster.commandRunner, "purge", "status", "wide").State)
+	cluster.requireExit(exitSuccess, "purge", "undo", "wide", "--yes")
+	cluster.requireRows("a/", "a/00/1=value")
 }

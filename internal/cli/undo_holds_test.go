@@ -118,7 +118,7 @@ func TestSlowUndoOfATenantKeepsItsHoldIfItIsInterrupted(t *testing.T) {
 	require.Len(t, cluster.readRows("scan", "--prefix", "a/"), 600)
 }
 
-func TestSlowUndoOfATenantLoadsThePurgeBeforeADeniedOne(t *testing.T) {
+func TestSlowUndoOfATenantLoadsAPurgeThatLeavesTheHistory(t *testing.T) {
 	t.Parallel()
 	cluster := startTenantCluster(t, "read,write,range-delete", "a/")
 	cluster.putRow("a/first", "value")
@@ -132,7 +132,6 @@ func TestSlowUndoOfATenantLoadsThePurgeBeforeADeniedOne(t *testing.T) {
 	cluster.expireHistory()
 	cluster.removeUndoLimit()
 	result := <-results
-	require.Equal(t, exitOutcomeUnknown, result.exitCode, result.stderr)
-	cluster.requireExit(exitSuccess, "purge", "undo", policyID, "--yes")
+	require.Equal(t, exitSuccess, result.exitCode, result.stderr)
 	require.Len(t, cluster.readRows("scan", "--prefix", "a/"), 601)
 }

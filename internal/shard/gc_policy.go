@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // applyGCPolicy ignores a policy that is not newer than the shard's, so neither a delayed command nor
@@ -26,8 +27,11 @@ func (machine *Machine) applyGCPolicy(policy *shardpb.GCPolicy, timestamp hlc.Ti
 	result.Timestamp = state.GetReadThreshold()
 }
 
-// stampHold returns a copy of record whose HistoryStart is the timestamp at which the shard first logged the hold.
+// stampHold returns a copy of record with the HistoryStart that it got when the shard first logged the hold.
 func (state *State) stampHold(record *shardpb.HoldRecord, timestamp hlc.Timestamp) *shardpb.HoldRecord {
+	if record.HistoryStart == shardpb.HistoryStartOfUndo && version.UndoHolds.IsEnabled(state.ClusterVersion) {
+		timestamp = max(state.RequestedGCThreshold, 1)
+	}
 	hold, logged := record.Hold, state.GCPolicy.GetHolds()
 	stamped := &shardpb.HoldRecord{
 		Hold: hold, Version: record.Version, RemainingNanoseconds: record.RemainingNanoseconds, HistoryStart: uint64(timestamp),

@@ -34,4 +34,6 @@ const (
 	UndoJobs Gate = 7
 	// RepositoryRelays lets a node repeat a failed call to a repository through a peer.
 	RepositoryRelays Gate = 7
+	// UndoHolds lets the owner of an undo's hold read the timestamps that were within the history at its creation.
+	UndoHolds Gate = 7
 )

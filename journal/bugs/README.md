@@ -112,6 +112,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A node forgot that it was declared destroyed](destroyed-state-unsaved.md) | fixed |
 | [Declaring a disk destroyed ended the alert for its missing replicas](destroyed-voter-metric.md) | fixed |
 | [A destroyed node stayed a voter of a small cluster for good](destroyed-voter-remains.md) | fixed |
+| [After `backup detach`, a receipt said plain `erased` although a restore returned its rows](detach-hides-restorable-purge.md) | fixed |
 | [A volume that was detached from a running node cost it its log](detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](direct-replica-ignored.md) | fixed |
 | [A replica whose tables were discarded for a snapshot reopened without its last vote](discarded-tables-lose-vote.md) | fixed |
@@ -238,6 +239,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Returning a tenant to an export left it empty without a word](import-applies-undone-purge.md) | fixed |
 | [An import's error for a bad line omitted the rows that a seal had refused](import-bad-line-hides-seal.md) | fixed |
 | [Rows survived a purge during their import](import-concurrent-purge.md) | fixed |
+| [An import of 2 million distinct new keys counted 14,336 as superseded](import-counts-retried-rows-superseded.md) | refuted |
 | [An import keeps the rows of a purge whose cutoff precedes the export](import-early-cutoff-survives.md) | refuted |
 | [A stalled import restored rows whose receipt had expired](import-expired-receipt.md) | fixed |
 | [An import stopped with an unknown outcome after one leader failure](import-fails-after-failover.md) | fixed |
@@ -462,7 +464,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [A bound stays after a retention policy has removed its rows](policy-purge-keeps-bound.md) | fixed |
 | [A policy kept purging during a tenant's undo, which lost those rows](policy-runs-during-copy.md) | fixed |
 | [The undo of a policy did not hold the purges that committed after its plan](policy-undo-hold-misses-later-purge.md) | fixed |
-| [A policy's undo is refused for the history, although a purge since its prompt is readable](policy-undo-ignores-later-purges.md) | open |
+| [A policy's undo was refused for the history, although a purge since its prompt was readable](policy-undo-ignores-later-purges.md) | fixed |
 | [A legal hold made the undo of a policy fail](policy-undo-needs-whole-hold.md) | fixed |
 | [Below cluster version 4, a live restore refused a policy together with one of its purges](policy-with-its-purge-refused.md) | fixed |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](power-loss-waits-for-erased-voter.md) | fixed |
@@ -605,7 +607,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [Removed seals use up their user's reserve](seal-reserve-never-refunded.md) | fixed |
 | [A contended change of seals timed out](seal-retry-livelock.md) | fixed |
 | [Seals keep a purged bound from being merged away](seals-block-erasure.md) | fixed |
-| [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | partly fixed |
+| [A tenant's undo of two separate prefixes had no hold](separate-spans-get-no-hold.md) | fixed |
 | [The clients accepted a server that was no node](server-name-unchecked.md) | fixed |
 | [A node on a tight disk ignored the log that it had set aside](set-aside-no-room.md) | fixed |
 | [Erasure waited while several links were cut and no voter reached all replicas](several-cut-links.md) | fixed |
@@ -627,7 +629,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [`import --skip-purged` dropped a row from after the purge if its batch had an older row of the key](skip-purged-drops-newer-row.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](skipped-split-unproven.md) | fixed |
 | [Slow calls of the repository during a handover delay the ledger beyond 30 s](slow-calls-delay-ledger.md) | partly fixed |
-| [While most clocks are behind, a policy passes `--max-size`, and later removes the rows](slow-clock-passes-policy-limit.md) | open |
+| [While most clocks were behind, a policy passed `--max-size`, and later removed the rows](slow-clock-passes-policy-limit.md) | fixed |
 | [An election on slow disks sometimes takes longer than its syncs explain](slow-disk-election.md) | open |
 | [Slow disks keep a purged bound from being merged away](slow-disks-block-erasure.md) | fixed |
 | [Reads through one slow node stalled the writes of healthy shards](slow-gateway-stalls-healthy-shards.md) | fixed |
@@ -698,7 +700,7 @@ Each file has a title and a `State:` line. An open, partly fixed or unfixable bu
 | [After a take-over, a restore returned the history that had been rolled back](take-over-unprotected-writes.md) | fixed |
 | [A tenant could not import a file without a header](tenant-import-denied.md) | fixed |
 | [A tenant's import loses its rows to a purge that had finished](tenant-import-now-precedes-purge.md) | fixed |
-| [A tenant's undo is denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | partly fixed |
+| [A tenant's undo was denied its own held rows after its marks](tenant-undo-releases-marked-rows.md) | fixed |
 | [Many tenants that exhaust their quotas block the holds of other tenants](tenants-fill-holds.md) | partly fixed |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](three-founders-serve.md) | fixed |
 | [Status asked for nodes that were running instead of naming their loss](three-manifests-status.md) | fixed |

@@ -12,4 +12,4 @@ State: fixed
 
 **Test:** `TestUndoOfManyKeysInFewGrantsFitsTheHoldQuota` in `internal/cli`, which the tester saw fail before the fix.
 
-**Cost:** [The earlier bug](separate-spans-get-no-hold.md) remains above 16 spans.
+**Cost:** [The earlier bug](separate-spans-get-no-hold.md) remained above 16 spans, until its fix replaced this limit.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix:** [The limit on the bisection](bisection-exhausts-quota.md) leaves at most 31 attempts for one hull.
 
-**Test:** `TestUndoOfManyKeysWhoseHoldsAreTooOldLoadsItsRows` in `internal/cli`, which the tester saw fail before the fix.
+**Test:** `TestUndoOfManyKeysWhoseHoldsAreTooOldMarksNothing` in `internal/cli`, which the tester saw fail before the fix.
 
 **Cost:** That of the limit.

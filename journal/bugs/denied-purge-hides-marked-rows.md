@@ -11,6 +11,6 @@ and reported them as done, in two of two runs.
 
 **Fix:** The copy is removed, with the omission of denied purges. The undo marks both purges, and fails at the denied read.
 
-**Test:** `TestSlowUndoOfATenantLoadsThePurgeBeforeADeniedOne` in `internal/cli`.
+**Test:** `TestSlowUndoOfATenantLoadsAPurgeThatLeavesTheHistory` in `internal/cli`.
 
 **Cost:** The bug that the copy had reduced is back.

@@ -1,11 +1,6 @@
-# A policy's undo is refused for the history, although a purge since its prompt is readable
+# A policy's undo was refused for the history, although a purge since its prompt was readable
 
-State: open
-
-- Group: Lost data and wrong answers
-- Trigger: All planned purges of a policy leave the history at the prompt of `purge undo`
-- Effect: It exits with 2, although a later purge of that policy can still be undone
-- Workaround: Repeat it at once, with `--yes`
+State: fixed
 
 **Found by:** a model tester of the fixes for an undo's holds. Release 0.12.0 has it too.
 
@@ -14,8 +9,8 @@ An immediate rerun could return those rows, and one 20 s later could not.
 
 **Cause:** The loss of the last planned purge ends the undo before it stops the policy and lists its later purges.
 
-**Fix:** None was tried. The undo could list the policy's purges again before it gives up.
+**Fix:** When the last planned purge is lost, the undo lists the policy's purges again, and continues with the new ones. It names the lost ones.
 
-**Test:** The expected failure `TestUndoOfAPolicyWhosePlannedPurgesLeaveTheHistoryLoadsItsLaterPurge` in `internal/cli`.
+**Test:** `TestUndoOfAPolicyWhosePlannedPurgesLeaveTheHistoryLoadsItsLaterPurge` in `internal/cli`.
 
 **Cost:** None.

@@ -1,11 +1,6 @@
 # A tenant's undo of two separate prefixes had no hold
 
-State: partly fixed
-
-- Group: Lost data and wrong answers
-- Trigger: A tenant undoes a purge of over 16 spans, lacks the keys between them, and is delayed after the mark until the purge leaves the history
-- Effect: The purge is `undone`, and its remaining rows are lost; the command has printed that it has no hold
-- Workaround: Undo such a purge as an administrator
+State: fixed
 
 **Found by:** a model tester of the fixes for undos. Release 0.12.0 has it too.
 
@@ -14,11 +9,13 @@ At most 24,576 of 200,000 rows returned, in three of three runs, and no rerun co
 
 **Cause:** The undo asked for one hold of the spans' hull, and continued without any if that was denied.
 
-**Fix:** `holdPermittedSpans` bisects the spans after a denial. `import --undo` had the same mistake, and uses it too.
+**First fix:** A denied hull was bisected by index. That [filled the quota](bisection-exhausts-quota.md) and [the connections](denied-holds-exhaust-connections.md), so it was limited to 16 spans, above which the bug remained.
 
-**What is left:** Above 16 spans, a denied hull still leaves the undo without a hold. An unlimited bisection [filled the quota](bisection-exhausts-quota.md) and [the connections](denied-holds-exhaust-connections.md).
-Left to try: one hold for each of the user's grants, which no call lists for a tenant.
+**Fix:** Each hold covers the longest permitted run of spans, found by bisection, and releases the shorter ones, so one remains for each grant. All share a connection.
+If a span is denied, or 64 holds do not suffice, `purge undo` exits with 6 before its first mark. `import --undo` continues with a notice, because its files keep the rows.
 
-**Test:** `TestUndoOfATenantHoldsItsSeparateSpans` in `internal/cli`. `TestUndoOfATenantHoldsManySeparateSpans` is the expected failure.
+Only a refusal would have been shorter, but would refuse every batch of over 16 keys in two grants.
 
-**Cost:** Up to 31 calls and 16 holds for each hull that is denied.
+**Test:** `TestUndoOfATenantHoldsItsSeparateSpans` and `TestUndoOfATenantHoldsManySeparateSpansOrMarksNothing` in `internal/cli`.
+
+**Cost:** For each grant, a number of calls that is logarithmic in the spans. A user without `hold` can no longer undo a purge that is too old for its hold, and that only another's hold keeps.

@@ -1,11 +1,6 @@
-# A tenant's undo is denied its own held rows after its marks
+# A tenant's undo was denied its own held rows after its marks
 
-State: partly fixed
-
-- Group: Lost data and wrong answers
-- Trigger: A user without `read-held` runs `purge undo`, and one of its purges leaves the history before its rows are read
-- Effect: The undo fails after its marks, and the rows are lost unless another user repeats it within an hour
-- Workaround: Grant `read-held` before an undo, or repeat it at once as an administrator
+State: fixed
 
 **Found by:** a model tester of the fixes for undos. Release 0.11.0 has it too.
 
@@ -23,10 +18,11 @@ The first version began after the last mark, and another model tester lost 320 r
 
 Rejected by reading: a margin before the end of the history depends on timing, and requiring `read-held` refuses undos that work today.
 
-**What is left:** The user's own undo still fails, as do its reruns, and the rows are lost if no user with `read-held` repeats it in time. Left to try: let an undo read
-the rows that its own marks name, which is an exception to `read-held`.
+**Failed attempt:** Every expiring hold let its owner read from the start of the history at its creation. `TestHeldRowsNeedTheirOwnPermission` failed, rightly: an exporter could keep reading rows that were purged before its export.
 
-**Test:** `TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks` in `internal/cli`. It requires the rows after the administrator's rerun, and the user's exit code is its expected failure.
-`TestUndoKeepsItsHoldIfAMarkIsDenied` has the revocation.
+**Final fix:** From cluster version 7, only a hold with `is_for_undo` does that. It needs `read`, `write` and `range-delete` on its span, with which its owner could undo the purges there anyway.
+The undo reads one row of each span after its holds and before its first change, which refuses a purge that had left the history before its hold.
 
-**Cost:** After a denial or revocation during the marks or loads, the holds delay erasure in their spans for up to an hour.
+**Test:** `TestUndoOfATenantKeepsTheRowsOfThePurgesThatItMarks` and `TestUndoOfATenantMarksNoPurgeThatLeavesTheHistoryAtThePrompt` in `internal/cli`. `TestUndoKeepsItsHoldIfAMarkIsDenied` has the revocation.
+
+**Cost:** One more read for each distinct span. After a denial or revocation during the marks or loads, the holds delay erasure in their spans for up to an hour.

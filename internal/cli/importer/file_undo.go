@@ -152,6 +152,8 @@ func (undo *fileUndo) holdHistory(ctx context.Context, hasJob bool) error {
 	err := undo.holdPermittedSpans(ctx, keyspan.Merge(spans), oldest.options.AsOf)
 	if errors.Is(err, client.ErrBelowGCThreshold) && hasJob { // The job suffices for a purge whose cutoff precedes it.
 		return nil
+	} else if errors.Is(err, ErrHoldDenied) { // The files keep the rows for a rerun.
+		undo.PrintNotice("The undo has no hold of some rows, and fails if they leave the history: %v", err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", oldest.name, oldest.addRemedy(err))
 	}

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math"
 	"os"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,8 +39,6 @@ type Importer struct {
 	OnProgress func(Progress)
 	// Changes has the holds, stopped policies and marks of the command's undo.
 	Changes UndoChanges
-	// holdDenialNotice limits a command to one such notice.
-	holdDenialNotice sync.Once
 	// ResolvedExportedAt is set once Options.ExportedAt has been replaced by the start of the import. A rerun needs it.
 	ResolvedExportedAt client.Timestamp
 	// PrintNotice prints a line for the operator. It must be safe for concurrent use.

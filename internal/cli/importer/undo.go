@@ -126,7 +126,7 @@ func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
 	if err := importer.repeatLastCheck(ctx, target); err != nil {
 		return Progress{}, err
 	}
-	if err := undo.holdPurges(ctx, slices.Clone(target.Purges)); err != nil {
+	if err := undo.holdPlannedPurges(ctx); err != nil {
 		return Progress{}, err
 	}
 	isPlanned := map[string]bool{}
@@ -135,7 +135,7 @@ func (undo *Undo) Run(ctx context.Context) (_ Progress, err error) {
 	}
 	err = importer.stopTarget(ctx, target, func(purge *pb.Purge) bool { return !undo.isLost(purge) })
 	if err == nil { // The policy may have purged since the plan, outside the holds.
-		err = undo.holdPurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
+		err = undo.holdReadablePurges(ctx, slices.DeleteFunc(slices.Clone(target.Purges), func(purge *pb.Purge) bool { return isPlanned[purge.Id] }))
 	}
 	if err != nil {
 		return Progress{}, err

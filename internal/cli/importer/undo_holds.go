@@ -14,8 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// maxBisectedSpanCount bounds the calls and holds of a denied hull, which count toward the user's connections and quota.
-const maxBisectedSpanCount = 16
+// maxSeparateHoldCount bounds the holds that replace a denied hull, which count toward the user's quota.
+const maxSeparateHoldCount = 64
 
 // ErrHoldDenied means that the user lacks a key of a hold's span, or the right to delay erasure for so long.
 var ErrHoldDenied = errors.New("the undo's hold is denied")
@@ -24,6 +24,46 @@ var ErrHoldDenied = errors.New("the undo's hold is denied")
 type purgedSpan struct {
 	span   keyspan.Span
 	purges []*pb.Purge
+}
+
+// holdPlannedPurges is holdPurges for the target. If all its purges have left the history, it turns to those that its policy has made since.
+func (undo *Undo) holdPlannedPurges(ctx context.Context) error {
+	for target := undo.Target; ; {
+		holdError := undo.holdReadablePurges(ctx, slices.Clone(target.Purges))
+		if !errors.Is(holdError, client.ErrBelowGCThreshold) || target.PolicyID == "" {
+			return holdError
+		}
+		current, err := undo.importer.FindPolicyTarget(ctx, target.PolicyID)
+		if err != nil {
+			return err
+		}
+		undo.LostPurges = append(undo.LostPurges, target.Purges...)
+		if target.Purges = slices.DeleteFunc(current.Purges, undo.isLost); len(target.Purges) == 0 {
+			return holdError
+		}
+		if err := undo.importer.repeatLastCheck(ctx, target); err != nil {
+			return err
+		}
+	}
+}
+
+// holdReadablePurges is holdPurges, and then checks that the user may read the rows. A purge that left the history before its hold
+// needs read-held, and any other stays readable under that hold.
+func (undo *Undo) holdReadablePurges(ctx context.Context, purges []*pb.Purge) error {
+	if err := undo.holdPurges(ctx, slices.Clone(purges)); err != nil {
+		return err
+	}
+	for _, group := range undo.groupBySpan(slices.DeleteFunc(purges, undo.isLost)) {
+		options := client.ScanOptions{Timestamp: client.Timestamp(group.purges[0].CommitTimestamp - 1), KeysOnly: true, Limit: 1}
+		for _, part := range splitAtShards([]keyspan.Span{group.span}, undo.importer.Routes.Routes) {
+			for _, err := range undo.importer.Cluster.Scan(ctx, convertSpan(part), options).All() {
+				if err != nil {
+					return fmt.Errorf("read the rows of purge %s: %w", group.purges[0].Id, err)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // holdPurges holds each of purges, which are oldest first, or drops it from the target. One hold of their hull suffices
@@ -96,23 +136,41 @@ func (undo *Undo) holdSpans(ctx context.Context, groups []purgedSpan) error {
 	return fmt.Errorf("hold the rows of purge %s: %w", oldest.Id, err)
 }
 
-// holdPermittedSpans holds the hull of spans, which are disjoint and in key order. It bisects them while that is denied,
-// because the user may lack the keys between them. A single span that is denied stays without a hold, as do more than maxBisectedSpanCount.
+// holdPermittedSpans holds spans, which are disjoint and in key order. The user may lack the keys between them, so each hold covers
+// as many as are permitted. It fails with ErrHoldDenied unless it has held all.
 func (importer *Importer) holdPermittedSpans(ctx context.Context, spans []keyspan.Span, timestamp client.Timestamp) error {
-	_, err := importer.addHold(ctx, GetHull(spans), timestamp)
-	switch {
-	case !errors.Is(err, ErrHoldDenied):
-		return err
-	case len(spans) > 1 && len(spans) <= maxBisectedSpanCount:
-		if err := importer.holdPermittedSpans(ctx, spans[:len(spans)/2], timestamp); err != nil {
+	for range maxSeparateHoldCount {
+		heldCount, err := importer.holdLeadingSpans(ctx, spans, timestamp)
+		if spans = spans[heldCount:]; err != nil || len(spans) == 0 {
 			return err
 		}
-		return importer.holdPermittedSpans(ctx, spans[len(spans)/2:], timestamp)
 	}
-	importer.holdDenialNotice.Do(func() {
-		importer.PrintNotice("The undo has no hold of some rows, and fails if they leave the history: %v", err)
-	})
-	return nil
+	return fmt.Errorf("%w: %w", ErrHoldDenied, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"the spans need more than %d holds, because the user lacks the keys between them", maxSeparateHoldCount))
+}
+
+// holdLeadingSpans holds the hull of the longest permitted prefix of spans, which it finds by bisection. It fails if that is empty.
+func (importer *Importer) holdLeadingSpans(ctx context.Context, spans []keyspan.Span, timestamp client.Timestamp) (heldCount int, _ error) {
+	var releaseHeld func(isInterrupted bool)
+	defer func() {
+		if releaseHeld != nil {
+			importer.Changes.AddHold(releaseHeld)
+		}
+	}()
+	for count, maxCount := len(spans), len(spans); heldCount < maxCount; count = (heldCount + maxCount + 1) / 2 {
+		switch _, release, err := importer.HoldHistory(ctx, GetHull(spans[:count]), timestamp); {
+		case errors.Is(err, ErrHoldDenied) && count > 1:
+			maxCount = count - 1
+		case err != nil:
+			return heldCount, err
+		default:
+			if releaseHeld != nil {
+				releaseHeld(false)
+			}
+			heldCount, releaseHeld = count, release
+		}
+	}
+	return heldCount, nil
 }
 
 // addHold is HoldHistory until UndoChanges.Finish.

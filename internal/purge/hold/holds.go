@@ -120,8 +120,10 @@ func (manager *Manager) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
 		}
 		policy.Holds, record.RemainingNanoseconds = append(policy.Holds, record), int64(duration)
-		if duration != 0 {
-			record.HistoryStart = 1 // Each shard replaces it.
+		if duration != 0 && request.IsForUndo {
+			record.HistoryStart = shardpb.HistoryStartOfUndo
+		} else if duration != 0 {
+			record.HistoryStart = shardpb.HistoryStartAtCreation
 		}
 		if failure := checkHoldQuota(policy, owner, duration != 0); failure != nil {
 			return failure

@@ -77,3 +77,11 @@ func (policy *GCPolicy) HasSameEffect(other *GCPolicy) bool {
 			return left.AsOf == right.AsOf && left.Span.GetKeySpan().Equal(right.Span.GetKeySpan())
 		})
 }
+
+// The directory stores one of these as the HistoryStart of an expiring hold. A shard replaces it when it first logs the hold.
+const (
+	// HistoryStartAtCreation becomes the timestamp of that entry.
+	HistoryStartAtCreation = 1
+	// HistoryStartOfUndo becomes the start of the shard's history.
+	HistoryStartOfUndo = 2
+)

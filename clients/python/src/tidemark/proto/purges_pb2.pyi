@@ -189,20 +189,22 @@ class Hold(_message.Message):
     def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., expiration_timestamp: _Optional[int] = ..., principal: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
 
 class CreateHoldRequest(_message.Message):
-    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence", "is_renewal")
+    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence", "is_renewal", "is_for_undo")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DURATION_SECONDS_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
     IS_RENEWAL_FIELD_NUMBER: _ClassVar[int]
+    IS_FOR_UNDO_FIELD_NUMBER: _ClassVar[int]
     name: str
     span: _kv_pb2.Span
     timestamp: int
     duration_seconds: int
     fence: _kv_pb2.Fence
     is_renewal: bool
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., is_renewal: bool = ...) -> None: ...
+    is_for_undo: bool
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., is_renewal: bool = ..., is_for_undo: bool = ...) -> None: ...
 
 class ListHoldsRequest(_message.Message):
     __slots__ = ()

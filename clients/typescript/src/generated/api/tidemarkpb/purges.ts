@@ -300,6 +300,7 @@ export interface CreateHoldRequest {
   durationSeconds: number;
   fence: Fence | undefined;
   isRenewal: boolean;
+  isForUndo: boolean;
 }
 
 export interface ListHoldsRequest {
@@ -1490,7 +1491,15 @@ export const Hold: MessageFns<Hold> = {
 };
 
 function createBaseCreateHoldRequest(): CreateHoldRequest {
-  return { name: "", span: undefined, timestamp: 0n, durationSeconds: 0, fence: undefined, isRenewal: false };
+  return {
+    name: "",
+    span: undefined,
+    timestamp: 0n,
+    durationSeconds: 0,
+    fence: undefined,
+    isRenewal: false,
+    isForUndo: false,
+  };
 }
 
 export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
@@ -1515,6 +1524,9 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
     }
     if (message.isRenewal !== false) {
       writer.uint32(48).bool(message.isRenewal);
+    }
+    if (message.isForUndo !== false) {
+      writer.uint32(560).bool(message.isForUndo);
     }
     return writer;
   },
@@ -1580,6 +1592,14 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
             message.isRenewal = reader.bool();
             continue;
           }
+          case 70: {
+            if (tag !== 560) {
+              break;
+            }
+
+            message.isForUndo = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1603,6 +1623,7 @@ export const CreateHoldRequest: MessageFns<CreateHoldRequest> = {
     message.durationSeconds = object.durationSeconds ?? 0;
     message.fence = (object.fence !== undefined && object.fence !== null) ? Fence.fromPartial(object.fence) : undefined;
     message.isRenewal = object.isRenewal ?? false;
+    message.isForUndo = object.isForUndo ?? false;
     return message;
   },
 };
