@@ -232,7 +232,7 @@ func TestFailureAfterAStallOfOtherNodesIsDetectedPromptly(t *testing.T) {
 }
 
 func TestHeartbeatOfTheLastReleaseHasNoUtilization(t *testing.T) {
-	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, Claim: 7, IsCatchingUp: true}
+	expected := LeaderReport{Utilization: 0.5, Slowness: 0.25, Claim: 7, IsCatchingUp: true, IsStarved: true}
 	encoded := heartbeat{report: healthReport{load: Load{LeaderReport: expected}}, unreachedNodes: []identity.NodeID{3}}.appendEncoded(nil)
 	current, isValid := decodeHeartbeat(encoded)
 	require.True(t, isValid)

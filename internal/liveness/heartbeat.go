@@ -42,7 +42,7 @@ const (
 	// heartbeatBytes is the size of the fields before unreachedNodes, and leaderReportBytes of those after it, which release 0.13.0 lacks.
 	heartbeatBytes, leaderReportBytes = 106, 12
 
-	flagPeriodic, flagCatchingUp = 1, 2
+	flagPeriodic, flagCatchingUp, flagStarved = 1, 2, 4
 )
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
@@ -86,6 +86,9 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	if report.IsCatchingUp {
 		flags |= flagCatchingUp
 	}
+	if report.IsStarved {
+		flags |= flagStarved
+	}
 	if message.report.isSlow {
 		slowFlag = 1
 	}
@@ -119,7 +122,7 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		isPeriodic: payload[0]&flagPeriodic != 0, restrictions: Restriction(payload[1]), wallTime: hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
 	}
 	report := &message.report.load.LeaderReport
-	report.Utilization, report.IsCatchingUp = -1, payload[0]&flagCatchingUp != 0
+	report.Utilization, report.IsCatchingUp, report.IsStarved = -1, payload[0]&flagCatchingUp != 0, payload[0]&flagStarved != 0
 	payload = payload[10:]
 	var slowFlag float64
 	times, delays, numbers := message.listFields(&slowFlag)

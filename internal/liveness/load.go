@@ -30,6 +30,8 @@ type LeaderReport struct {
 	// Claim is positive on a node that asks for all leaderships of its cell. A later claim is higher.
 	Claim        uint32
 	IsCatchingUp bool
+	// IsStarved is set on a node whose Slowness has long been far above a cell mate's.
+	IsStarved bool
 }
 
 // Sample holds the own node's measurements of one tick.

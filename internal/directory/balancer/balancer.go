@@ -62,7 +62,7 @@ func New(options Options, meter *Meter) *Balancer {
 	balancer.view = leadership.View{NodeID: options.NodeID, GetNode: balancer.getNode}
 	options.Liveness.SetLoadSource(balancer.getLoad)
 	options.Liveness.SetSampleCallback(func(sample liveness.Sample) {
-		balancer.controller.AddSample(sample)
+		balancer.controller.AddSample(sample, balancer.measureRateFactor(sample.Duration))
 		balancer.updateController()
 	})
 	options.Liveness.Subscribe(func(identity.NodeID, liveness.Event) { balancer.startPromptRuns() })

@@ -37,6 +37,8 @@ type shardUsage struct {
 	totalSampleCount int
 	requestCount     uint64
 	measuredTime     time.Duration
+	// polledCount is the request count at the last countNewRequests, or zero.
+	polledCount uint64
 	// isExpected is true until the leadership arrives, which it should by measuredTime+arrivalTimeout.
 	isExpected bool
 	// nextOfferTime delays the next offer of the shard for a merge.
@@ -76,6 +78,18 @@ func (meter *Meter) GetRequestRate(shardID identity.ShardID) float64 {
 func (meter *Meter) isMeasured(shardID identity.ShardID) bool {
 	usage := meter.shards[shardID]
 	return usage != nil && usage.sampleCount > 0 && !usage.isExpected
+}
+
+// countNewRequests returns the leaderships' requests since its last call.
+func (meter *Meter) countNewRequests(getRequestCount func(identity.ShardID) uint64) (newCount uint64) {
+	for shardID, usage := range meter.shards {
+		count := getRequestCount(shardID)
+		if usage.polledCount != 0 && count > usage.polledCount {
+			newCount += count - usage.polledCount
+		}
+		usage.polledCount = count
+	}
+	return newCount
 }
 
 // getPeakRate returns the shard's highest recent request rate.

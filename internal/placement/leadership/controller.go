@@ -8,6 +8,7 @@ package leadership
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -19,10 +20,12 @@ import (
 const (
 	// roomUtilization bounds the predicted utilization of a new primary, and of a node that takes a leadership from a less busy one.
 	roomUtilization = 0.6
+	// surgeUtilization is that from which a node needs all of its cell's capacity.
+	surgeUtilization = 0.65
 	// highUtilization makes a primary resign, and another node shed to much less busy peers.
 	highUtilization = 0.75
-	// burstUtilization, in burstSampleCount consecutive samples, makes a primary resign. One stall is only one sample.
-	burstUtilization, burstSampleCount = 0.85, 3
+	// burstUtilization is that of a sample which counts as a burst at any request rate.
+	burstUtilization = 0.85
 	// fullUtilization is that of a node which takes no leadership from a peer that may lead.
 	fullUtilization = 0.9
 )
@@ -35,6 +38,10 @@ const (
 	// A mean loop delay of slowLoopDelay counts as a slowness of 1, like a host that takes all of the time.
 	slowLoopDelay = 20 * time.Millisecond
 
+	// A primary resigns once consecutive samples score maxBurstScore. One above burstUtilization scores 1, so that a single stall does
+	// not suffice. One above surgeUtilization with surgeFactor times the usual requests scores surgeScore.
+	maxBurstScore, surgeScore, surgeFactor = 3, 1.5, 2
+
 	// A cell gets a primary once it has had room for minHoldTime. After an overload that is overloadHoldTime, which
 	// doubles up to maxHoldTime with each overload that follows within maxHoldTime of a claim.
 	minHoldTime, overloadHoldTime, maxHoldTime = 3 * time.Second, 20 * time.Second, 16 * time.Minute
@@ -44,6 +51,8 @@ const (
 	// A node replaces the primary once its advantage in slowness, less slownessMargin, has an integral of transferCost
 	// seconds for each leadership that would move, and for minTransferCount more.
 	slownessMargin, transferCost, minTransferCount = 0.1, 0.1, 10
+	// starvedMargin replaces slownessMargin for a node of a spread cell, which is compared with its fastest cell mate.
+	starvedMargin = 0.15
 	// capacityScore is the slowness that half of the capacity counts as.
 	capacityScore = 0.25
 	// incumbentScore is the slowness that leading all of a spread cell's requests makes up for.
@@ -89,9 +98,8 @@ func (view View) findPrimary(cell placement.Copyset) (primary Node) {
 
 // Controller holds the state of one node. The zero value is ready.
 type Controller struct {
-	report liveness.LeaderReport
-	// busySampleCount counts the latest consecutive samples above burstUtilization.
-	busySampleCount int
+	report     liveness.LeaderReport
+	burstScore float64
 	// primaryID is that of the own cell at updateTime, and primaryTime when the cell last ceased to be spread.
 	primaryID               identity.NodeID
 	updateTime, primaryTime time.Duration
@@ -104,6 +112,8 @@ type Controller struct {
 	isRepairing bool
 	// regret is the integral that replaces the primary.
 	regret float64
+	// starvation is the integral that sets IsStarved at maxStarvation, and clears it at zero.
+	starvation, maxStarvation float64
 	// unevenPlanCount counts the consecutive plans that found a transfer.
 	unevenPlanCount int
 }
@@ -130,8 +140,8 @@ func (controller *Controller) SetRepairShare(share float64) {
 	controller.isRepairing = share > 0.5 || controller.isRepairing && share > 0
 }
 
-// AddSample takes the measurements of one heartbeat interval.
-func (controller *Controller) AddSample(sample liveness.Sample) {
+// AddSample takes the measurements of one heartbeat interval. rateFactor is its request rate divided by the recent mean.
+func (controller *Controller) AddSample(sample liveness.Sample, rateFactor float64) {
 	report := &controller.report
 	getWeight := func(timeConstant time.Duration) float64 {
 		return -math.Expm1(-sample.Duration.Seconds() / timeConstant.Seconds())
@@ -140,8 +150,13 @@ func (controller *Controller) AddSample(sample liveness.Sample) {
 	report.Utilization += (sample.Utilization - report.Utilization) * liveness.HeartbeatInterval.Seconds() / utilizationTime.Seconds()
 	slowness := sample.StolenShare + min(1, sample.LoopDelay.Seconds()/slowLoopDelay.Seconds())
 	report.Slowness += (slowness - report.Slowness) * getWeight(slownessTime)
-	if controller.busySampleCount++; sample.Utilization < burstUtilization {
-		controller.busySampleCount = 0
+	switch {
+	case sample.Utilization >= surgeUtilization && rateFactor >= surgeFactor:
+		controller.burstScore += surgeScore
+	case sample.Utilization >= burstUtilization:
+		controller.burstScore++
+	default:
+		controller.burstScore = 0
 	}
 }
 
@@ -153,11 +168,12 @@ func (controller *Controller) RecordTransfer(change float64) {
 
 // Update makes the node claim or give up the role of its cell's primary, and reports whether the primary has changed.
 func (controller *Controller) Update(now time.Duration, view View) (hasChanged bool) {
-	cell, elapsed := view.Cells[view.NodeID], now-controller.updateTime
+	cell, elapsed := view.Cells[view.NodeID], min(now-controller.updateTime, slownessTime)
 	controller.updateTime = now
+	controller.updateStarvation(view, elapsed)
 	switch own, primary := view.GetNode(view.NodeID), view.findPrimary(cell); {
 	case primary.ID == own.ID:
-		if controller.busySampleCount >= burstSampleCount || own.Utilization > highUtilization || controller.isRepairing {
+		if controller.burstScore >= maxBurstScore || own.Utilization > highUtilization || controller.isRepairing {
 			controller.report.Claim = 0
 		}
 	case primary.ID != 0:
@@ -189,36 +205,61 @@ func (controller *Controller) challengePrimary(own, primary Node, elapsed time.D
 		return false
 	}
 	advantage := primary.getScore() - own.getScore() - slownessMargin
-	controller.regret = max(0, controller.regret+advantage*min(elapsed, slownessTime).Seconds())
-	return controller.regret > transferCost*(primary.LeaderCount+minTransferCount)
+	controller.regret = max(0, controller.regret+advantage*elapsed.Seconds())
+	return controller.regret > getHandoverCost(primary)
 }
 
-// findCandidate returns the best member of a spread cell that has had room for the hold time, and otherwise zero.
-func (controller *Controller) findCandidate(view View) (candidate identity.NodeID) {
-	var members []Node
-	var utilization, requestRate float64
+// getHandoverCost returns the integral of slowness that pays for the transfer of all leaderships of node.
+func getHandoverCost(node Node) float64 { return transferCost * (node.LeaderCount + minTransferCount) }
+
+// updateStarvation decides whether the node has been slower than a cell mate for long enough to pay for its transfers.
+func (controller *Controller) updateStarvation(view View, elapsed time.Duration) {
+	own, report := view.GetNode(view.NodeID), &controller.report
+	lowest := own.Slowness
 	for _, id := range view.Cells[view.NodeID] {
 		if node := view.GetNode(id); node.canReceive() {
-			members, utilization, requestRate = append(members, node), utilization+node.Utilization, requestRate+node.RequestRate
+			lowest = min(lowest, node.Slowness)
 		}
 	}
-	count, holdTime := float64(len(members)), minHoldTime
-	if !view.HasPrimaries || controller.isRepairing || count < 2 || utilization/count*math.Pow(count, loadElasticity) > roomUtilization {
+	if !report.IsStarved {
+		controller.maxStarvation = getHandoverCost(own)
+	}
+	excess := own.Slowness - lowest - starvedMargin
+	controller.starvation = min(max(controller.starvation+excess*elapsed.Seconds(), 0), controller.maxStarvation)
+	report.IsStarved = controller.starvation == controller.maxStarvation || report.IsStarved && controller.starvation > 0
+}
+
+// findCandidate returns the best member of a spread cell once that has had room for the hold time, and otherwise zero.
+func (controller *Controller) findCandidate(view View) identity.NodeID {
+	var members []Node
+	var totalWeight float64
+	for _, id := range view.Cells[view.NodeID] {
+		if node := view.GetNode(id); node.canReceive() {
+			members, totalWeight = append(members, node), totalWeight+node.GetWeight()
+		}
+	}
+	if !view.HasPrimaries || controller.isRepairing || len(members) < 2 {
+		controller.roomTime = controller.updateTime
+		return 0
+	}
+	getShare := func(node Node) float64 { return (node.GetWeight() + 1) / (totalWeight + float64(len(members))) }
+	getScore := func(node Node) float64 { return node.getScore() - incumbentScore*getShare(node) }
+	candidate := slices.MinFunc(members, func(left, right Node) int { return cmp.Compare(getScore(left), getScore(right)) })
+	reference := candidate
+	if getShare(candidate) < 0.5/float64(len(members)) { // Its utilization says little about the cost of leading.
+		reference = slices.MaxFunc(members, func(left, right Node) int { return cmp.Compare(getShare(left), getShare(right)) })
+	}
+	if reference.Utilization/math.Pow(getShare(reference), loadElasticity) > roomUtilization {
 		controller.roomTime = controller.updateTime
 	}
+	holdTime := minHoldTime
 	if controller.isOverloaded {
 		holdTime = controller.overloadHoldTime
 	}
 	if controller.updateTime < controller.roomTime+holdTime {
 		return 0
 	}
-	bestScore := math.Inf(1)
-	for _, node := range members {
-		if score := node.getScore() - incumbentScore*node.RequestRate/cmp.Or(requestRate, 1); score < bestScore {
-			candidate, bestScore = node.ID, score
-		}
-	}
-	return candidate
+	return candidate.ID
 }
 
 // observePrimary records a change of the primary. One that can still lead has resigned for lack of room.

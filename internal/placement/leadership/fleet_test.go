@@ -20,7 +20,7 @@ func newSettledModel(nodeCount, shardsPerNode int, stolenShares [][]float64, loa
 
 func TestFleetWithRecordedStealIsStableFromIdleToOverload(t *testing.T) {
 	for _, test := range []struct{ loadFactor, maxTransferRate, minConcentratedShare float64 }{
-		{0, 0, 0}, {0.1, 5, 0.99}, {1, 5, 0.85}, {2.1, 5, 0}, {5, 30, 0}, {10, 0, 0},
+		{0, 0, 0}, {0.1, 5, 0.99}, {1, 5, 0.85}, {2.1, 10, 0}, {5, 30, 0}, {10, 0, 0},
 	} {
 		t.Run(fmt.Sprint(test.loadFactor), func(t *testing.T) {
 			t.Parallel()
@@ -156,4 +156,17 @@ func TestClusterWithoutPrimariesEvensOutItsLoadAndItsIdleShards(t *testing.T) {
 			assert.Less(t, node.GetWeight(), 1.2*(loadFactor*normalRequestRate+2*75))
 		}
 	}
+}
+
+func TestStarvedNodeOfASpreadCellLeadsOnlyWhileItsMatesLackRoom(t *testing.T) {
+	model := newSettledModel(30, 8, nil, 2)
+	node := model.getNode(1)
+	node.stolenShares = []float64{0.35}
+	model.measure(2, time.Minute)
+	assert.Less(t, model.getRequestRate(node), 0.2*2*normalRequestRate)
+	model.measure(5, 10*time.Second)
+	assert.Greater(t, model.getRequestRate(node), 0.4*5*normalRequestRate)
+	node.stolenShares = []float64{0}
+	model.measure(2, 2*time.Minute)
+	assert.InEpsilon(t, 2*normalRequestRate, model.getRequestRate(node), 0.2)
 }

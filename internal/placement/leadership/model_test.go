@@ -182,7 +182,7 @@ func (model *model) runTick() {
 		node.controller.AddSample(liveness.Sample{
 			Duration: tickInterval, StolenShare: node.stolenShare,
 			Utilization: min(1, node.utilization*(1+utilizationNoise*model.random.NormFloat64())),
-		})
+		}, rate/max(node.RequestRate, 300))
 		model.updateController(node)
 		totals.requestCount, totals.stolenShare = totals.requestCount+rate, totals.stolenShare+rate*node.stolenShare
 		if node.stolenShare > 0.3 {

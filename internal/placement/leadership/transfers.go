@@ -73,10 +73,11 @@ type planner struct {
 	source      *Node
 	// movesIdleShards is normally false in a large cluster, where each transfer costs every node a hint.
 	movesIdleShards bool
+	isSpreading     bool
 }
 
 func (controller *Controller) newPlanner(view View, peers []identity.NodeID, source Node) *planner {
-	planner := &planner{View: view, nodes: map[identity.NodeID]*Node{source.ID: &source}, source: &source}
+	planner := &planner{View: view, nodes: map[identity.NodeID]*Node{source.ID: &source}, source: &source, isSpreading: controller.IsSpreading()}
 	planner.movesIdleShards = !view.HasPrimaries || controller.isRepairing || source.Capacity == 0
 	planner.GetNode = func(id identity.NodeID) Node { return *planner.getNode(view, id) }
 	var sum placement.LeaderLoad
@@ -141,13 +142,18 @@ func (planner *planner) findReason(shard Shard, home placement.Copyset, target N
 	switch {
 	case primaryID == target.ID && utilization < highUtilization:
 		return reasonPrimary
-	case planner.HasPrimaries && home.Contains(target.ID) && utilization < roomUtilization &&
+	case planner.HasPrimaries && home.Contains(target.ID) && utilization < roomUtilization && !target.IsStarved &&
 		(mustShed || primaryID == 0 && !home.Contains(source.ID) && !planner.isSpread(source.ID)):
 		return reasonHome
 	case mustShed, source.Utilization > highUtilization && utilization+reliefGap < source.Utilization:
 		return reasonRelief
 	case primaryID != 0 || !isTargetFreer || !planner.isSpread(target.ID):
 		return reasonNone
+	case planner.isSpreading: // The utilizations are out of date, and the burst may need every node.
+	case target.IsStarved && source.Utilization < surgeUtilization:
+		return reasonNone
+	case source.IsStarved && !target.IsStarved && utilization < roomUtilization && (home.Contains(target.ID) || !planner.HasPrimaries):
+		return reasonRelief
 	}
 	return planner.compareLoads(shard, target)
 }
