@@ -84,9 +84,15 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 	if isBypassed && call.rotation == 0 {
 		call.rotation = selectForwarder(segment.Route, call.Span.Start)
 	}
+	// A silent leader has probably been replaced. A follower names its successor in one round trip, and a probe only after StallTimeout.
+	silence, isLeaderUp := connections.GetSilence(leader)
+	asksFollower := silence >= 2*StallTimeout && call.lastFailure == nil &&
+		slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool {
+			return replica.IsVoter() && isResponsive(connections, replica.GetNode())
+		})
 	node := call.SelectNode(segment.Route, func(node identity.NodeID) bool {
 		if node == leader {
-			return !isBypassed && isUp(node)
+			return !isBypassed && !asksFollower && isLeaderUp
 		}
 		return isResponsive(connections, node)
 	})

@@ -41,3 +41,24 @@ func TestKeysOfOneShardSpreadOverItsForwarders(t *testing.T) {
 	}
 	require.Equal(t, map[identity.NodeID]int{1: 64, 2: 64, 4: 64, 5: 64}, counts)
 }
+
+// silentNodes is a ClientConnections whose nodes are all up, and silent if they are in the list.
+type silentNodes struct{ upNodes }
+
+func (nodes silentNodes) GetSilence(node identity.NodeID) (time.Duration, bool) {
+	if slices.Contains(nodes.upNodes, node) {
+		return 2 * StallTimeout, true
+	}
+	return 0, true
+}
+
+func TestOnlyTheFirstAttemptAvoidsASilentLeader(t *testing.T) {
+	segment, call := Segment{Route: newRoute(2, 1, "", "", 3, 1)}, new(Call)
+	node, isDirect := call.SelectTarget(segment, silentNodes{upNodes{3}})
+	require.True(t, node != 3 && node != 0 && isDirect)
+	call.HandleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node 3 leads"))
+	node, _ = call.SelectTarget(segment, silentNodes{upNodes{3}})
+	require.EqualValues(t, 3, node)
+	node, _ = new(Call).SelectTarget(segment, silentNodes{upNodes{1, 2, 3, 4, 5}})
+	require.EqualValues(t, 3, node, "no follower is responsive")
+}
