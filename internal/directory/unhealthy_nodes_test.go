@@ -96,7 +96,7 @@ func TestReturningNodeCausesNoSplit(t *testing.T) {
 	cluster, _ := newRepairingCluster(t, 7)
 	target, random := cluster.nodes[3], cluster.newRandom()
 	for _, member := range cluster.nodes {
-		member.utilization = 0.7 // No cell has a primary, so every node leads.
+		member.utilization = 0.8 // No primary has room, so every node leads.
 	}
 	cluster.startLoad(1200, func() []byte { return append(makeKey(random.IntN(21)), byte(random.IntN(200))) })
 	cluster.world.RunFor(20 * time.Second)
