@@ -69,3 +69,19 @@ func restoreGoldenRepository(t *testing.T, release string, flags ...string) (row
 	}
 	return rows, runner.requireExit(exitSuccess, "purge", "list").stdout
 }
+
+// Two shards have a base with "kept", "overwritten", "deleted", "purged/base", "sealed/base" and "undone/base". The writer then changes
+// "overwritten" and "deleted", puts "added" and "purged/change", and adds 5 to "counter". It purges those three prefixes under the names
+// "golden", "sealed" (with a seal) and "mistake", undoes the last, and creates the hold "case-17" and a policy.
+func TestRepositoryOfTheBaselineIsRestored(t *testing.T) {
+	t.Parallel()
+	const overwriteCommitTimestamp = "1799596815786614727"
+	rows, purges := restoreGoldenRepository(t, "0.13.0")
+	require.Equal(t, []string{
+		"added=change", "counter=\x00\x00\x00\x00\x00\x00\x00\x05\x18\xf9s\xc4\xf8\x96}_", "kept=base", "overwritten=change", "undone/base=base",
+	}, rows)
+	require.Regexp(t, "(?s)mistake.*sealed.*golden", purges)
+
+	rows, _ = restoreGoldenRepository(t, "0.13.0", "--at", overwriteCommitTimestamp, "--undo", "mistake")
+	require.Equal(t, []string{"deleted=base", "kept=base", "overwritten=change", "undone/base=base"}, rows)
+}
