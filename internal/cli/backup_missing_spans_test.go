@@ -57,10 +57,6 @@ func TestRestoreListsEachSpanThatItLeavesOut(t *testing.T) {
 	expireBases(t, url, isMissing)
 
 	restore := []string{"backup", "restore", url, "--drill", "--yes"}
-	older, _ := startSingleNode(t, local.Options{ConfigureProcess: func(_ *local.Node, process *local.Process) {
-		process.Arguments = append(process.Arguments, "--max-version=5")
-	}})
-	require.Contains(t, older.requireExit(exitPreconditionFailed, append(restore, "--allow-stale", "--allow-missing")...).stderr, "cluster version 6")
 	target, _ := startSingleNode(t, local.Options{})
 	require.Contains(t, target.requireExit(exitInvalidInput, append(restore, "--allow-stale")...).stderr, "has no base")
 	require.Contains(t, target.requireExit(exitInvalidInput, append(restore, "--allow-missing")...).stderr, "needs --allow-stale")

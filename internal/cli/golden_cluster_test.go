@@ -19,6 +19,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // goldenCluster holds the answers of an earlier release. testdata/golden-clusters/generator writes it.
@@ -57,6 +58,7 @@ func TestGoldenClusters(t *testing.T) {
 			golden, cluster := startGoldenCluster(t, path)
 			runner := newCommandRunner(t, cluster)
 			golden.checkAnswers(t, cluster)
+			require.EqualValues(t, version.BaselineClusterVersion, runJSON[upgradeStatus](runner, "upgrade", "status").ClusterVersion)
 
 			// Splits make the current code write a checkpoint of each shard from the old files.
 			for _, key := range []string{"row/050", "row/200", "row/400", "row/700", "row/900", "u"} {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 // waitForOutput repeats a command until its standard output contains each of expectedTexts.
@@ -172,9 +173,10 @@ func TestClusterMovesToNewAddresses(t *testing.T) {
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
+	const oldVersion, newVersion = version.BaselineClusterVersion, version.LatestClusterVersion
 	maxVersions := map[string]int{}
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3, ConfigureProcess: func(node *local.Node, process *local.Process) {
-		process.Arguments = append(process.Arguments, fmt.Sprint("--max-version=", max(1, maxVersions[node.Address])))
+		process.Arguments = append(process.Arguments, fmt.Sprint("--max-version=", max(oldVersion, maxVersions[node.Address])))
 	}})
 	runner, restartCount := newCommandRunner(t, cluster), 0
 	restartNode := func(index, maxVersion int) {
@@ -186,25 +188,25 @@ func TestRollingUpgrade(t *testing.T) {
 		runner.requireExit(exitSuccess, "put", fmt.Sprint("key/", restartCount), "value")
 	}
 
-	restartNode(0, 2)
-	restartNode(1, 2)
+	restartNode(0, newVersion)
+	restartNode(1, newVersion)
 	runner.waitForOutput("upgrade status", "[3]")
 	require.Contains(t, runner.requireExit(exitFailure, "upgrade", "finalize", "--yes").stderr, "nodes [3] still run an older release")
 	// Until the upgrade is finalized, a node can go back.
-	restartNode(1, 1)
+	restartNode(1, oldVersion)
 	runner.waitForOutput("upgrade status", "[2 3]")
-	restartNode(1, 2)
-	restartNode(2, 2)
-	runner.waitForOutput("upgrade status -o json", `"cluster_version": 1`, `"supported_version": 2`)
-	require.EqualValues(t, 2, runJSON[upgradeStatus](runner, "upgrade", "finalize", "--yes").ClusterVersion)
-	runner.waitForOutput("upgrade status -o json", `"cluster_version": 2`)
+	restartNode(1, newVersion)
+	restartNode(2, newVersion)
+	runner.waitForOutput("upgrade status -o json", fmt.Sprint(`"cluster_version": `, oldVersion), fmt.Sprint(`"supported_version": `, newVersion))
+	require.EqualValues(t, newVersion, runJSON[upgradeStatus](runner, "upgrade", "finalize", "--yes").ClusterVersion)
+	runner.waitForOutput("upgrade status -o json", fmt.Sprint(`"cluster_version": `, newVersion))
 
 	outdated := cluster.Nodes[2]
-	maxVersions[outdated.Address] = 1
+	maxVersions[outdated.Address] = oldVersion
 	require.NoError(t, outdated.Stop(t.Context()))
 	require.NoError(t, cluster.StartProcess(outdated))
 	require.Eventually(t, func() bool { return outdated.GetExitError() != nil }, time.Minute, 10*time.Millisecond)
-	require.ErrorContains(t, outdated.GetExitError(), "version 2")
-	restartNode(2, 2)
+	require.ErrorContains(t, outdated.GetExitError(), fmt.Sprint("version ", newVersion))
+	restartNode(2, newVersion)
 	require.EqualValues(t, restartCount, runJSON[verifyReport](runner, "verify").RowCount)
 }

@@ -271,17 +271,3 @@ func TestImportStopsANamedPolicyWhosePurgesPrecedeItsAsOfTime(t *testing.T) {
 	require.Equal(t, "forever", listPolicyRecords(runner)[0].Keep)
 	require.NotEqual(t, "undone", runJSON[purgeRecord](runner, "purge", "status", purge.PurgeID).State)
 }
-
-func TestRestoreRefusesAnOptionThatThePreviousReleaseIgnores(t *testing.T) {
-	t.Parallel()
-	url := "file://" + t.TempDir()
-	source, _ := startSingleNode(t, local.Options{})
-	source.putRow("a/1", "value")
-	source.requireExit(exitSuccess, "backup", "create", url)
-	target, _ := startSingleNode(t, local.Options{ConfigureProcess: func(_ *local.Node, process *local.Process) {
-		process.Arguments = append(process.Arguments, "--max-version=3")
-	}})
-	result := target.requireExit(exitInvalidInput, "backup", "restore", url, "--drill", "--apply-undone", "--yes")
-	require.Contains(t, result.stderr, "apply_undone needs cluster version 4")
-	target.requireRows("a/")
-}

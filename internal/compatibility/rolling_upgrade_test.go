@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,92 +16,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/chaos"
 	"github.com/wilvane/tidemark/internal/cli"
-	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/version"
 )
-
-// gateChecks has a check for each gate that shows outside a node. It runs under load, after each step of the upgrade, and fails
-// unless the gated behavior is present exactly if isEnabled.
-var gateChecks = []struct {
-	gate  version.Gate
-	check func(upgrade *rollingUpgrade, isEnabled bool) error
-}{
-	{version.VersionFile, (*rollingUpgrade).checkVersionFiles},
-	{version.Backups, (*rollingUpgrade).checkBackup},
-	{version.ChangeFeeds, (*rollingUpgrade).checkFeed},
-	{version.ShardMerges, (*rollingUpgrade).checkMerge},
-	{version.RetentionPolicies, (*rollingUpgrade).checkRetention},
-	{version.ExtendedWrites, (*rollingUpgrade).checkAdd},
-	{version.BackupTakeOvers, (*rollingUpgrade).checkAppendToken}, // It reads the repository of checkBackup.
-	{version.UndoChecks, (*rollingUpgrade).checkUndoDryRun},
-	{version.InnerPolicyFences, (*rollingUpgrade).checkLimitWithInnerPolicy},
-}
-
-func (upgrade *rollingUpgrade) checkFeed(isEnabled bool) error {
-	from := time.Now().UnixNano()
-	err := upgrade.runTidemark("watch", "--all", "--from", fmt.Sprint(from), "--until", fmt.Sprint(from+1))
-	if isEnabled {
-		return err
-	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") && !strings.Contains(fmt.Sprint(err), "unknown service") {
-		return errors.Join(errors.New("expected a refusal of the feed"), err)
-	}
-	return nil
-}
-
-func (upgrade *rollingUpgrade) checkBackup(isEnabled bool) error {
-	err := upgrade.runTidemark("backup", "create", upgrade.getRepositoryURL())
-	if isEnabled {
-		return err
-	} else if !strings.Contains(fmt.Sprint(err), "upgrade finalize") && !strings.Contains(fmt.Sprint(err), "unknown service") {
-		return errors.Join(errors.New("expected a refusal of the backup"), err)
-	}
-	return nil
-}
-
-func (upgrade *rollingUpgrade) checkMerge(isEnabled bool) error {
-	_, shard := upgrade.FindLeader(nil)
-	err := upgrade.runTidemark("shard", "merge", fmt.Sprint(shard.Id))
-	switch {
-	case isEnabled && err == nil: // The next step merges the same spans.
-		return upgrade.runTidemark("shard", "split", "--hex", fmt.Sprintf("%x", shard.End))
-	case isEnabled:
-		return err
-	case err == nil:
-		return errors.New("two shards have merged, expected a refusal")
-	}
-	return nil
-}
-
-func (upgrade *rollingUpgrade) checkAdd(isEnabled bool) error {
-	err := upgrade.runTidemark("add", "counter", "1")
-	if isEnabled {
-		return err
-	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") {
-		return errors.Join(errors.New("expected a refusal of the add"), err)
-	}
-	return nil
-}
-
-func (upgrade *rollingUpgrade) checkRetention(isEnabled bool) error {
-	err := upgrade.runTidemark("retention", "set", "--prefix", "retained/", "--keep", "1d", "--yes")
-	if isEnabled {
-		return err
-	} else if !strings.Contains(fmt.Sprint(err), "finalize the upgrade") && !strings.Contains(fmt.Sprint(err), "unknown service") {
-		return errors.Join(errors.New("expected a refusal of the retention policy"), err)
-	}
-	return nil
-}
-
-func (upgrade *rollingUpgrade) checkVersionFiles(isEnabled bool) error {
-	for _, node := range upgrade.Cluster.Nodes {
-		_, err := os.Stat(filepath.Join(node.DataDirectory, directory.VersionFileName))
-		if exists := err == nil; exists != isEnabled {
-			return fmt.Errorf("node %d has the file %s: %t, expected %t", node.ID, directory.VersionFileName, exists, isEnabled)
-		}
-	}
-	return nil
-}
 
 // rollingUpgrade runs each node from previousBinary, or from the test's own executable.
 type rollingUpgrade struct {
@@ -190,6 +106,7 @@ func (upgrade *rollingUpgrade) checkStep(name string, expectedVersion uint32) {
 	if actual := upgrade.listNodes().ClusterVersion; actual != expectedVersion {
 		upgrade.Abort("step %q has cluster version %d, expected %d", name, actual, expectedVersion)
 	}
+	upgrade.checkBaselineFeatures()
 	for _, gated := range gateChecks {
 		upgrade.RequireNoError(gated.check(upgrade, gated.gate.IsEnabled(expectedVersion)), "check a gate in the step "+name)
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -54,8 +53,6 @@ type Options struct {
 	Routes, SystemRoutes *routing.Cache
 	// CheckPeer fails for a node whose shard requests must be refused.
 	CheckPeer func(identity.NodeID) *pb.Error
-	// MayHaveGate is false only if the cluster is known to lack the gate.
-	MayHaveGate func(version.Gate) bool
 	// LostSpans are the keys of the data shards that the last recovery has left without a log. They are in order, and do not touch.
 	LostSpans []keyspan.Span
 }

@@ -59,7 +59,7 @@ func (coordinator *Coordinator) handleShardRequest(from identity.NodeID, request
 		handler.surveyShard()
 	case request.Load != nil:
 		handler.loadRows()
-	case request.SuspensionStep != nil: // It can come with GetReadTimestamp.
+	case request.SuspensionStep != nil: // Release 0.13.0 sends it with GetReadTimestamp.
 		handler.runSuspensionStep()
 	case request.GetReadTimestamp:
 		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())

@@ -95,19 +95,11 @@ func (get *multiGet) chooseTimestamp(hull keyspan.Span) {
 		get.readTimestamp = readTimestamp
 		get.readSpan(hull)
 	}
-	if !get.isStrict && !get.job.coordinator.hasOrderedReads() {
-		get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, readAt)
-		return
-	}
 	spans := make(spanSet, len(get.keys))
 	for index, key := range get.keys {
 		spans[index] = keyspan.FromKey(key)
 	}
-	if get.isStrict {
-		get.job.findStrictTimestamp(spans, get.respond, nil, readAt)
-	} else {
-		get.job.findStrictTimestamp(spans, get.respond, readAt, readAt)
-	}
+	get.job.findStrictTimestamp(spans, get.isStrict, get.respond, readAt)
 }
 
 func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {

@@ -73,10 +73,6 @@ func (poll *spanPoll) start() {
 
 // checkOrder starts the scans at readTimestamp, above which shards stamp, unless the span has changed since reports.
 func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard, reports []leaderReport) {
-	if !poll.job.coordinator.hasOrderedReads() {
-		poll.startScans(readTimestamp, shards)
-		return
-	}
 	check, spans := *poll.job, spanSet{poll.span}
 	getThrough := func(span keyspan.Span) uint64 { return getShardTimestamp(shards, readTimestamp, span) }
 	check.checkUnchanged(spans, reports, getThrough, func(failure *pb.Error) {
@@ -85,8 +81,7 @@ func (poll *spanPoll) checkOrder(readTimestamp uint64, shards []polledShard, rep
 		case failure == nil:
 			poll.startScans(readTimestamp, shards)
 		case failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED:
-			poll.job.findTimestampBySuspension(spans, poll.failScans, func() { poll.startScans(readTimestamp, shards) },
-				func(readTimestamp uint64) { poll.startScans(readTimestamp, nil) })
+			poll.job.findTimestampBySuspension(spans, poll.failScans, func(readTimestamp uint64) { poll.startScans(readTimestamp, nil) })
 		default:
 			poll.failScans(&pb.Response{Error: failure})
 		}

@@ -23,12 +23,7 @@ const maxExpiredReadCount = 2
 // findReadTimestamp returns the timestamp of a latest read of span: the highest one among the
 // leaders of its shards, each taken after the overlapping prepared writes were resolved.
 func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
-	job.findReadTimestampOfKeys(spanSet{span}, span, respond, done)
-}
-
-// findReadTimestampOfKeys is findReadTimestamp for only those shards of span that hold one of keys.
-func (job *job) findReadTimestampOfKeys(keys keySet, span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
-	job.collectLeaderReports(keys, span, respond, func(readTimestamp uint64, _ []leaderReport) { done(readTimestamp) })
+	job.collectLeaderReports(spanSet{span}, span, respond, func(readTimestamp uint64, _ []leaderReport) { done(readTimestamp) })
 }
 
 // leaderReport is the timestamp of a latest read of one shard's part of a read.
@@ -37,7 +32,7 @@ type leaderReport struct {
 	timestamp uint64
 }
 
-// collectLeaderReports is findReadTimestampOfKeys that also returns the reports, whose spans cover keys.
+// collectLeaderReports is findReadTimestamp for the shards of span that hold one of keys. It also returns their reports.
 func (job *job) collectLeaderReports(keys keySet, span keyspan.Span, respond Responder, done func(uint64, []leaderReport)) {
 	var reports []leaderReport
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
@@ -151,8 +146,6 @@ type pageScan struct {
 	remaining     keyspan.Span
 	readTimestamp uint64
 	startTime     time.Duration
-	// needsFence is set if readTimestamp is the highest of several shards', so that the others may be below it.
-	needsFence bool
 	// polledShards are those of the floor poll that has fixed readTimestamp, or nil.
 	polledShards []polledShard
 	// parts holds the encoded rows of each shard that had any.
@@ -217,20 +210,9 @@ func (scan *pageScan) chooseTimestamp() {
 	scan.job.coordinator.joinSpanPoll(scan)
 }
 
-// askLeaders starts the scan at the highest timestamp of its leaders, which the other shards then have to log.
+// askLeaders starts the scan at the highest timestamp of its leaders, which the second round makes every shard reach.
 func (scan *pageScan) askLeaders() {
-	startUnordered := func(readTimestamp uint64) {
-		scan.needsFence = true
-		scan.start(readTimestamp)
-	}
-	switch { // The second round of findStrictTimestamp makes every shard reach the timestamp.
-	case scan.request.Strict:
-		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, nil, scan.start)
-	case scan.job.coordinator.hasOrderedReads():
-		scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.respond, startUnordered, scan.start)
-	default:
-		scan.job.findReadTimestamp(scan.remaining, scan.respond, startUnordered)
-	}
+	scan.job.findStrictTimestamp(spanSet{scan.remaining}, scan.request.Strict, scan.respond, scan.start)
 }
 
 // addPage adds one shard's page of the span requested, and continues or responds.
@@ -257,10 +239,5 @@ func (scan *pageScan) finish(remaining *pb.Span) {
 	} else {
 		page.EncodedRows = bytes.Join(scan.parts, nil)
 	}
-	sendPage := func() { scan.respond(&pb.Response{Scan: page}) }
-	if scan.needsFence && remaining != nil { // A later page must not have a write that is sent after this one.
-		scan.job.fenceSpan(remaining.GetKeySpan(), scan.readTimestamp, scan.respond, sendPage)
-	} else {
-		sendPage()
-	}
+	scan.respond(&pb.Response{Scan: page})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // CheckRetentionChange reads the effect of change from the leaders of its shards, and stores nothing. The effect is
@@ -43,10 +42,6 @@ func (coordinator *Coordinator) CheckRetentionChange(change *pb.SealChange, done
 
 func (handler *shardHandler) checkRetention(state *shard.State) *coordinatorpb.ShardResponse {
 	change := handler.request.CheckRetention
-	if !version.RetentionPolicies.IsEnabled(state.ClusterVersion) {
-		return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT,
-			"shard %d has yet to log cluster version %d", state.Descriptor.Id, version.RetentionPolicies)}
-	}
 	effect, failure := state.CheckRetentionChange(change)
 	if failure == nil {
 		failure = state.CheckRetentionConflict(change.Span.GetKeySpan())

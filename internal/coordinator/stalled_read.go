@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A read that is charged in readWindows must not wait long for an unresolved write, because the reads of other keys wait for
@@ -19,9 +18,6 @@ const minStallLimit = 50 * time.Millisecond
 // getStallLimit returns ShardRequest.max_stall_nanoseconds for a charged attempt. It grows, so that a series of slow writes
 // cannot starve the read, but more slowly than the stall of one write that stays unresolved.
 func (call *shardCall) getStallLimit() time.Duration {
-	if !call.job.coordinator.options.MayHaveGate(version.StalledReads) {
-		return 0
-	}
 	return minStallLimit + (call.job.getTime()-call.startTime)/2
 }
 

@@ -8,23 +8,17 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A strict read asks each leader twice, and begins the second round after the first has ended. If no key changed between
 // a leader's two answers, the rows at the read timestamp are those of the instant between the rounds. Otherwise it starts again.
-// From version.OrderedReads on, every other latest read makes one such attempt, and then suspends the commits of its shards.
+// Every other latest read makes one such attempt, and then suspends the commits of its shards.
 
 // strictReadBackoff separates the attempts of a strict read. After maxPageTime, the retries are left to the caller.
 const strictReadBackoff = 2 * time.Millisecond
 
-func (coordinator *Coordinator) hasOrderedReads() bool {
-	return coordinator.options.MayHaveGate(version.OrderedReads)
-}
-
-// findStrictTimestamp is findReadTimestampOfKeys for a strict read of spans, or for an ordered one if continueUnordered is not nil.
-// That gets the result of findReadTimestampOfKeys, instead of done, if the cluster turns out to lack version.OrderedReads.
-func (job *job) findStrictTimestamp(spans spanSet, respond Responder, continueUnordered, done func(readTimestamp uint64)) {
+// findStrictTimestamp finds the timestamp of a latest read of spans. Unless isStrict, a failed attempt is followed by a suspension.
+func (job *job) findStrictTimestamp(spans spanSet, isStrict bool, respond Responder, done func(readTimestamp uint64)) {
 	hull, startTime := keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, job.getTime()
 	var makeAttempt func()
 	makeAttempt = func() {
@@ -42,8 +36,8 @@ func (job *job) findStrictTimestamp(spans spanSet, respond Responder, continueUn
 					done(readTimestamp)
 				case failure.Code != pb.ErrorCode_ERROR_CODE_ABORTED:
 					respond(&pb.Response{Error: failure})
-				case continueUnordered != nil:
-					job.findTimestampBySuspension(spans, respond, func() { continueUnordered(readTimestamp) }, done)
+				case !isStrict:
+					job.findTimestampBySuspension(spans, respond, done)
 				case job.getTime()-startTime < maxPageTime:
 					job.coordinator.scheduleRetry(strictReadBackoff, makeAttempt)
 				default:

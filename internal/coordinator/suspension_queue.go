@@ -13,8 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // The leader of a read's first shard runs the rounds of its suspension, so their duration depends only on the links between
@@ -45,8 +43,7 @@ type queuedRead struct {
 }
 
 // findTimestampBySuspension returns the timestamp of a latest read of spans, above which all of their shards then stamp.
-// It calls continueUnordered instead if the cluster lacks version.OrderedReads, which a restarted node may not know.
-func (job *job) findTimestampBySuspension(spans spanSet, respond Responder, continueUnordered func(), done func(readTimestamp uint64)) {
+func (job *job) findTimestampBySuspension(spans spanSet, respond Responder, done func(readTimestamp uint64)) {
 	job.coordinator.stats.SuspendingReadCount++
 	step := &coordinatorpb.SuspensionStep{Kind: coordinatorpb.SuspensionStep_KIND_COORDINATE}
 	for _, span := range spans {
@@ -59,30 +56,22 @@ func (job *job) findTimestampBySuspension(spans spanSet, respond Responder, cont
 			respond(convertResponse(response))
 		case response.IsOrdered:
 			done(response.Timestamp)
-		default:
-			continueUnordered()
+		default: // The leader runs the previous release, and has yet to learn the cluster version.
+			respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the read's first shard has an earlier cluster version")})
 		}
 	})
 	call.buildRequest = func(routing.Segment) *coordinatorpb.ShardRequest {
-		// An earlier release ignores the step. Its membership proves that the cluster lacks the gate.
-		return &coordinatorpb.ShardRequest{Key: firstKey.Start, End: firstKey.End, SuspensionStep: step, GetReadTimestamp: true}
+		return &coordinatorpb.ShardRequest{Key: firstKey.Start, End: firstKey.End, SuspensionStep: step}
 	}
 	call.start()
 }
 
 // coordinateSuspension serves KIND_COORDINATE on local, the replica of the handler's shard.
 func (handler *shardHandler) coordinateSuspension(local *replica.Replica) {
-	coordinator, state := handler.coordinator, local.GetState()
-	switch {
-	case !local.IsReadyLeader():
+	if local.IsReadyLeader() {
+		handler.coordinator.getOrCreateLedShard(handler.shardID).enqueueRead(handler)
+	} else {
 		handler.finishNotLeading()
-	case version.OrderedReads.IsEnabled(state.ClusterVersion):
-		coordinator.getOrCreateLedShard(handler.shardID).enqueueRead(handler)
-	case coordinator.hasOrderedReads():
-		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"shard %d has cluster version %d, and the cluster may have a later one", handler.shardID, state.ClusterVersion)})
-	default:
-		handler.readState(nil, func(*shard.State) *coordinatorpb.ShardResponse { return &coordinatorpb.ShardResponse{} })
 	}
 }
 

@@ -17,6 +17,6 @@ func TestEveryNodeRestartsWithTheAnnouncedVersion(t *testing.T) {
 	cluster.killNodes(cluster.nodes...)
 	for _, target := range cluster.nodes {
 		require.NoError(t, cluster.startNode(target))
-		require.EqualValues(t, 2, target.Directory.GetClusterVersion())
+		require.EqualValues(t, newVersion, target.Directory.GetClusterVersion())
 	}
 }

@@ -115,7 +115,7 @@ func (file *cacheFile) startWrite() {
 	}
 	directory := file.directory
 	contents, records := &directorypb.CacheFile{Sequence: directory.sequence}, directory.catalog.SnapshotRecords()
-	file.isWriting, file.clusterVersion = true, directory.GetClusterVersion()
+	file.isWriting, file.clusterVersion = true, directory.catalog.GetCluster().GetVersion()
 	waiters := file.waiters
 	file.waiters = nil
 	directory.options.Executor.Submit(env.TaskFlush, func() {

@@ -134,7 +134,8 @@ func (directory *Directory) restorePin() {
 	if directory.versionFile.isWriting {
 		return
 	}
-	directory.versionFile.pinVersion(directory.GetClusterVersion(), func(err error) {
+	storedVersion, _ := directory.findStoredVersion() // Until an older cluster is raised, its node can return to an earlier release.
+	directory.versionFile.pinVersion(storedVersion, func(err error) {
 		if err != nil {
 			directory.options.Logger.Warn("cannot pin the cluster version", "error", err)
 		}

@@ -24,6 +24,6 @@ func TestNodeRollsBackAfterAFailedFinalization(t *testing.T) {
 	})
 	require.NotNil(t, cluster.finalizeUpgrade())
 	cluster.world.RunFor(time.Minute)
-	require.EqualValues(t, 1, cluster.getDirectoryLeader().Directory.GetClusterVersion())
-	assert.NoError(knownbug.ExpectFailure(t, "failed-finalization-blocks-rollback"), cluster.restartWithVersion(cluster.nodes[1], 1))
+	require.EqualValues(t, oldVersion, cluster.getDirectoryLeader().Directory.GetClusterVersion())
+	assert.NoError(knownbug.ExpectFailure(t, "failed-finalization-blocks-rollback"), cluster.restartWithVersion(cluster.nodes[1], oldVersion))
 }

@@ -15,7 +15,7 @@ func (directory *Directory) startService(shardID identity.ShardID) {
 	}
 	options := &directory.options
 	directory.service = service.Start(service.Options{
-		NodeID: options.NodeID, Recoveries: options.Recoveries, MaxSettingBytes: MaxSettingBytes,
+		NodeID: options.NodeID, Recoveries: options.Recoveries, MaxSettingBytes: MaxSettingBytes, MinClusterVersion: options.Tuning.GetMinVersion(),
 		RepairDelay: options.Tuning.RepairDelay, DisableBalancing: options.Tuning.DisableBalancing,
 		Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store, Routes: options.Routes,
 		AgentCatalog: directory.catalog, Random: options.Random, Logger: options.Logger, Stats: &directory.serviceStats,

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/merge"
 	"github.com/wilvane/tidemark/internal/merge/mergepb"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // MergeShard checks the routes and repeats its offer at each mergePollInterval, for mergeWaitTime.
@@ -52,12 +51,10 @@ func (directory *Directory) getMergeSequence(descriptor *pb.ShardDescriptor) uin
 // MergeShard merges source into the shard before it, and waits up to mergeWaitTime for this node's routes to show that.
 // rolesCheck may be nil.
 func (directory *Directory) MergeShard(source *pb.ShardDescriptor, rolesCheck *Change, done func(*pb.MergeShardResponse, *pb.Error)) {
-	switch refusal := directory.CheckGate(version.ShardMerges, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "merges"); {
+	switch {
 	case len(source.GetStart()) == 0 || source.Id == 0:
 		done(nil, newInvalidError("source has ID %d and a start key of %d bytes, expected a shard other than the first",
 			source.GetId(), len(source.GetStart())))
-	case refusal != nil:
-		done(nil, refusal)
 	case rolesCheck != nil:
 		directory.RecordChange(rolesCheck, func(failure *pb.Error) {
 			if failure != nil {

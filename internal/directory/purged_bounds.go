@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store/scheduler"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -72,9 +71,6 @@ type boundPass struct {
 
 // refreshLimits follows each feed, and returns the watermarks of the purged bounds.
 func (eraser *boundEraser) refreshLimits() watermark.Map {
-	if !version.RemovedBounds.IsEnabled(eraser.GetClusterVersion()) {
-		return watermark.MakeUnlimited()
-	}
 	eraser.options.Store.Erasure.SetClusterWatermarks(eraser.catalog.GetCluster().GetWatermarkMap())
 	if eraser.isOutdated || len(eraser.progress)+len(eraser.catalog.GetCluster().GetBoundErasureTargets()) > 0 {
 		eraser.updateLimits()
@@ -121,7 +117,7 @@ func (pass *boundPass) limitMarkedBound(local *replica.Replica) {
 	state := local.GetState()
 	commit, span := hlc.Timestamp(state.Boundary.GetPurgeTimestamp()), state.Descriptor.GetKeySpan()
 	if commit == 0 || pass.options.Tuning.DisableMerges || state.Descriptor.GetShardID().IsSystem() ||
-		!version.RemovedBounds.IsEnabled(state.ClusterVersion) || state.IsStartKeyStoredByRule(pass.options.Store.Erasure.GetPolicy()) {
+		state.IsStartKeyStoredByRule(pass.options.Store.Erasure.GetPolicy()) {
 		return
 	}
 	// The stored watermarks must not have the bound either, so the previous shard gets the same limit. The bound of a lost shard

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -136,25 +137,25 @@ func TestIdleShardsAddNoFeedTraffic(t *testing.T) {
 }
 
 func TestVersionIsFinalizedOnlyWhenEveryNodeSupportsIt(t *testing.T) {
-	cluster := newTestCluster(t, 5, directory.Tuning{MaxVersion: 1})
+	cluster := newTestCluster(t, 5, directory.Tuning{MaxVersion: oldVersion})
 	finalize := func(version uint32) *pb.Error {
 		cluster.world.RunFor(3 * time.Second)
 		return cluster.run(cluster.nodes[0], func(via *directory.Directory, done func(*pb.Error)) { via.FinalizeVersion(version, nil, done) })
 	}
 	for _, target := range cluster.nodes {
-		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, finalize(2).GetCode())
-		target.config.Tuning.MaxVersion = 2
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, finalize(newVersion).GetCode())
+		target.config.Tuning.MaxVersion = newVersion
 		cluster.restartNodes(target)
 	}
-	require.EqualValues(t, 1, cluster.nodes[0].Directory.GetClusterVersion())
-	require.Nil(t, finalize(2))
-	require.EqualValues(t, 2, cluster.nodes[0].Directory.GetClusterVersion())
-	require.Contains(t, finalize(1).GetMessage(), "cannot be lowered")
-	_, failure := cluster.register("old", 1)
-	require.Contains(t, failure.GetMessage(), "the cluster is at version 2")
+	require.EqualValues(t, oldVersion, cluster.nodes[0].Directory.GetClusterVersion())
+	require.Nil(t, finalize(newVersion))
+	require.EqualValues(t, newVersion, cluster.nodes[0].Directory.GetClusterVersion())
+	require.Contains(t, finalize(oldVersion).GetMessage(), "cannot be lowered")
+	_, failure := cluster.register("old", oldVersion)
+	require.Contains(t, failure.GetMessage(), fmt.Sprint("the cluster is at version ", newVersion))
 
 	cluster.killNodes(cluster.nodes[3])
-	cluster.nodes[3].config.Tuning.MaxVersion = 1
+	cluster.nodes[3].config.Tuning.MaxVersion = oldVersion
 	require.ErrorContains(t, cluster.startNode(cluster.nodes[3]), "upgrade the binary")
 }
 

@@ -39,6 +39,12 @@ type Tuning struct {
 	MaxVersion uint32
 }
 
+// GetMinVersion returns the cluster version to which the node raises an older cluster. Only the simulation has a MaxVersion
+// below version.BaselineClusterVersion, to write the disks of an old release.
+func (tuning Tuning) GetMinVersion() uint32 {
+	return min(tuning.GetMaxVersion(), version.BaselineClusterVersion)
+}
+
 // GetMaxVersion returns the highest cluster version that the node supports.
 func (tuning Tuning) GetMaxVersion() uint32 {
 	return cmp.Or(tuning.MaxVersion, version.LatestClusterVersion)

@@ -13,7 +13,7 @@ import (
 )
 
 // VersionFileName is the file with the node's pinned version: the cluster version that a binary must support to open the
-// data directory. It does not exist below version.VersionFile.
+// data directory. It does not exist at version.FirstClusterVersion.
 const VersionFileName = "cluster-version"
 
 func locateVersionFile(fileSystem env.FS, dataDirectory string) statefile.File {
@@ -84,7 +84,7 @@ func (file *versionFile) writeVersion(clusterVersion uint32) error {
 // pinVersion calls done with nil once no binary without clusterVersion can open the data directory.
 func (file *versionFile) pinVersion(clusterVersion uint32, done func(error)) {
 	switch {
-	case clusterVersion <= file.pinnedVersion || !version.VersionFile.IsEnabled(clusterVersion):
+	case clusterVersion <= file.pinnedVersion || clusterVersion == version.FirstClusterVersion:
 		done(nil)
 	case file.isWriting:
 		file.deferredPins = append(file.deferredPins, func() { file.pinVersion(clusterVersion, done) })

@@ -1,19 +1,14 @@
 package node
 
 import (
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
-	"github.com/wilvane/tidemark/internal/directory/catalog"
-	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // FinishRecovery is Directory.FinishRecovery, which lets the retention policies remove rows again. It therefore
 // fails while a recovery has left a policy in only some of its shards.
 func (node *Node) FinishRecovery(rolesCheck *directory.Change, done func(*pb.Error)) {
-	if len(node.Directory.GetRecoveries()) == 0 || !node.mayHavePolicies() {
+	if len(node.Directory.GetRecoveries()) == 0 {
 		node.Directory.FinishRecovery(rolesCheck, done)
 		return
 	}
@@ -29,12 +24,4 @@ func (node *Node) FinishRecovery(rolesCheck *directory.Change, done func(*pb.Err
 			node.Directory.FinishRecovery(rolesCheck, done)
 		}
 	})
-}
-
-// mayHavePolicies does not rely on the cluster version alone, because a recovery can lose that while the shards keep their policies.
-func (node *Node) mayHavePolicies() bool {
-	return version.RetentionPolicies.IsEnabled(node.Directory.GetClusterVersion()) ||
-		!slices.ContainsFunc(node.Directory.ListNodes(), func(record *directorypb.NodeRecord) bool {
-			return !catalog.IsRemoved(record) && !version.RetentionPolicies.IsEnabled(record.MaxVersion)
-		})
 }

@@ -31,7 +31,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/inspection"
 	"github.com/wilvane/tidemark/internal/transport"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Identity names a node and its cluster.
@@ -136,9 +135,6 @@ func Start(config Config) (*Node, error) {
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, SystemRoutes: node.SystemRoutes,
 		LostSpans: config.Recovery.History.GetLastPlan().ListLostSpans(),
 		CheckPeer: func(peer identity.NodeID) *pb.Error { return node.Directory.CheckPeerRelease(peer) },
-		MayHaveGate: func(gate version.Gate) bool {
-			return gate.IsEnabled(node.Directory.GetClusterVersion()) || !node.Directory.IsSynced()
-		},
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
@@ -202,7 +198,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
 		ClusterID: config.Recovery.Owner.ClusterID, Plan: config.Recovery.History.GetLastPlan(), IsInitialized: config.IsInitialized,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
-		History: config.History, ErasureDeadline: config.ErasureDeadline,
+		History: config.History, ErasureDeadline: config.ErasureDeadline, MinClusterVersion: config.Tuning.GetMinVersion(),
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
 		Routes: node.Routes, SystemRoutes: node.SystemRoutes, OnFailure: config.OnFailure,
@@ -222,13 +218,6 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
-	if request.Write.IsExtended() { // A leader of an earlier release would ignore the write's fields.
-		refusal := node.Directory.CheckGate(version.ExtendedWrites, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ExtendedWriteFeatures)
-		if refusal != nil {
-			respond(&pb.Response{Error: refusal})
-			return
-		}
-	}
 	node.admitRequest(request, respond)
 }
 

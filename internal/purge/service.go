@@ -95,7 +95,7 @@ func New(options Options) *Service {
 	options.Store.SetClockOffsetSource(service.Clocks.RenewLease)
 	service.Retention = &retention.Service{
 		Clock: options.Clock, Coordinator: options.Coordinator, Seals: service.Seals, Limits: service.Limits,
-		Clocks: service.Clocks, CheckGate: options.Directory.CheckGate,
+		Clocks: service.Clocks,
 	}
 	service.Enforcer = retention.StartEnforcer(retention.EnforcerOptions{
 		MinPeriod: options.RetentionPeriod, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Store: options.Store,

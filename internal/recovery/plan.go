@@ -47,6 +47,11 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 	var logs []*Log
 	var known []*pb.ShardDescriptor
 	for _, report := range reports {
+		// A node reports FirstClusterVersion or zero after an earlier recovery, and this release at least the baseline's.
+		if actual := report.ClusterVersion; actual > version.FirstClusterVersion && actual < version.BaselineClusterVersion {
+			return nil, fmt.Errorf("%s runs an earlier release at cluster version %d, below %d; start every node with this release first",
+				report.Address, actual, version.BaselineClusterVersion)
+		}
 		if other := plan.FindMember(identity.NodeID(report.NodeId)); other != nil {
 			return nil, fmt.Errorf("%s and %s both run as node %d; stop the one with the older disk", other.Address, report.Address, report.NodeId)
 		}
@@ -82,16 +87,9 @@ func MakePlan(reports []*Report, successorID uint64, destroyedIDs ...identity.No
 	recordKeptPurges(sources)
 	recordUndonePurges(plan, sources)
 	recordSystemWrites(plan, sources)
-	if !slices.ContainsFunc(reports, func(report *Report) bool { return version.SuccessorChanges.IsEnabled(report.ClusterVersion) }) {
-		for _, source := range sources {
-			source.plan.ResolvedThrough = 0
-		}
-	}
-	if slices.ContainsFunc(reports, func(report *Report) bool { return version.LogGaps.IsEnabled(report.ClusterVersion) }) {
-		for _, source := range sources {
-			if !isSystem(source.plan.Shard) {
-				source.plan.LogGaps = source.contents.LogGaps
-			}
+	for _, source := range sources {
+		if !isSystem(source.plan.Shard) {
+			source.plan.LogGaps = source.contents.LogGaps
 		}
 	}
 	isDestroyed := func(id identity.NodeID) bool {

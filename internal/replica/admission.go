@@ -94,6 +94,9 @@ func (replica *Replica) checkLeader() *pb.Error {
 	if !replica.rejoin.IsCurrent() {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
+	if replica.needsMinVersion() {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has yet to log cluster version %d", replica.host.MinClusterVersion)
+	}
 	// One timestamp from a clock that is hours ahead would end the history and expire every request.
 	if !replica.host.Clock.HasReference() {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has not yet compared its clock with its peers'")

@@ -19,7 +19,7 @@ func (host *Host) SetClockOffsetSource(renewLease func(lease *ClockOffsetLease) 
 }
 
 // logClockOffset logs an entry that dates the batched writes, unless the directory can. Retention would otherwise misjudge
-// their age after the process has ended. journal/clock-history.md has the design.
+// their age after the process has ended. journal/clock-history.md has the design. Only the simulation's old releases write below its gate.
 func (proposer *proposer) logClockOffset() {
 	replica := proposer.replica
 	host, isWrite := replica.host, func(next proposal) bool { return next.write != nil || next.isCrossShard }

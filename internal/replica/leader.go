@@ -192,8 +192,9 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 // advanceLeader proposes, confirms and sends the work of a cycle. Each step's listeners may end the leadership.
 func (leadership *leadership) advanceLeader() {
 	replica := leadership.replica
-	isProposalDue := leadership.proposer.isBatchDue || leadership.proposer.needsTimestamp()
-	if isProposalDue {
+	if replica.needsMinVersion() {
+		leadership.proposer.proposeMinVersion()
+	} else if leadership.proposer.isBatchDue || leadership.proposer.needsTimestamp() {
 		leadership.chooseEagerFollowers()
 		leadership.proposer.proposeBatch()
 	}
@@ -360,6 +361,10 @@ func (replica *Replica) reportApply(job *applyJob) {
 func (leadership *leadership) reportLeaderState(hasAppliedRejoin bool) {
 	replica := leadership.replica
 	state := replica.state
+	if replica.needsMinVersion() {
+		replica.markChanged()
+		return
+	}
 	if state.AppliedTerm != leadership.term || (!leadership.isReady || hasAppliedRejoin) && replica.requestFirstTimestamp() {
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // learnerTimeout is how long a learner's node may be down before the leader abandons its move.
@@ -177,9 +176,9 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, bounda
 	}
 	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: isAtHoldBounds}
 	// The bound of a hold lasts as long as the hold, because shards with different holds do not merge.
-	if version.ShardMerges.IsEnabled(replica.state.ClusterVersion) && !split.IsAtHoldBounds {
+	if !split.IsAtHoldBounds {
 		split.Boundary = boundary
-	} else if split.IsAtHoldBounds && replica.state.MarksAllDeletions() {
+	} else {
 		split.Boundary = &shardpb.Boundary{PurgeTimestamp: cmp.Or(boundary.GetPurgeTimestamp(), shard.RuleBoundMark)}
 	}
 	for _, id := range shardIDs {

@@ -6,7 +6,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // maxCrossShardCount bounds a shard's unfinished cross-shard writes: every read searches them.
@@ -65,10 +64,6 @@ func findRefusal(view *leaderView, resources resourceChecker, next candidate) (f
 	gcThreshold, readThreshold := max(state.GCThreshold, view.gcThreshold), max(state.GetReadThreshold(), view.gcThreshold)
 	switch {
 	case failure != nil:
-	case !version.ExtendedWrites.IsEnabled(state.ClusterVersion) && rows.IsExtended(): // The node has seen the finalization first.
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has yet to log cluster version %d", shardID, version.ExtendedWrites)
-	case !version.NameCutoffs.IsEnabled(state.ClusterVersion) && rows.GetPlan().GetKeyCutoff() != 0:
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has yet to log cluster version %d", shardID, version.NameCutoffs)
 	case next.isCrossShard && !span.ContainsKey(next.write.GetHomeKey()):
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d on node %d does not hold the write's home key", shardID, view.node)
 	case load != nil && !view.isSettled:

@@ -109,8 +109,8 @@ func (config *Config) ValidateSettings() error {
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
 	case config.SnapshotBytesPerSecond < minSnapshotBytesPerSecond:
 		return fmt.Errorf("--snapshot-rate is %d bytes, below the minimum of %d MiB", config.SnapshotBytesPerSecond, minSnapshotBytesPerSecond>>20)
-	case config.Tuning.MaxVersion > version.LatestClusterVersion:
-		return fmt.Errorf("--max-version is %d, above this binary's %d", config.Tuning.MaxVersion, version.LatestClusterVersion)
+	case config.Tuning.GetMaxVersion() < version.BaselineClusterVersion || config.Tuning.MaxVersion > version.LatestClusterVersion:
+		return fmt.Errorf("--max-version is %d, expected %d to %d", config.Tuning.MaxVersion, version.BaselineClusterVersion, version.LatestClusterVersion)
 	case config.SplitBytes < minSplitBytes:
 		return fmt.Errorf("--split-size is %d bytes, below the minimum of %d KiB", config.SplitBytes, minSplitBytes>>10)
 	}

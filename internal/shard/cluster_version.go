@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/version/schema"
@@ -35,6 +36,19 @@ func (builder *EntryBuilder) AddCheckedCommand(command *shardpb.Command, cluster
 		*builder = previous
 	}
 	return err
+}
+
+// EncodeVersionEntry returns the entry that follows the state at firstTimestamp, and raises it to clusterVersion. It also logs
+// the gaps that the present version cannot store, including the one that it ends, so no checkpoint has the version without them.
+func (state *State) EncodeVersionEntry(clusterVersion uint32, firstTimestamp hlc.Timestamp) (data []byte, lastTimestamp hlc.Timestamp) {
+	next := *state
+	next.recordLogGap(firstTimestamp)
+	var builder EntryBuilder
+	for _, gaps := range []LogGaps{nil, next.UnloggedGaps} { // That field needs the version of the first command.
+		change := &shardpb.SetClusterVersion{Version: clusterVersion, LogGaps: gaps}
+		builder.AddCommand(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: change}})
+	}
+	return builder.Finish(firstTimestamp), firstTimestamp + 1
 }
 
 // checkStoredFields fails unless clusterVersion has every field of encoded, the encoding of decoded.

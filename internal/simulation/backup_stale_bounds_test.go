@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/backup/backuppb"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // startSourceWithStaleShard returns the first key of the stale span too.
@@ -41,11 +43,19 @@ func TestEndedRestoreKeepsNoBoundOfAStaleSpan(t *testing.T) {
 
 func TestUpgradeRemovesTheStaleBoundsOfAnEarlierRestore(t *testing.T) {
 	source, bound := startSourceWithStaleShard(t)
-	target := startLongHistoryClusterWithOptions(t, Options{Seed: 2, ClusterVersion: 5}, source.store.Files, source.world.GetWallTime())
+	target := source.startNextCluster()
 	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
-	target.runFor(10 * time.Second)
-	require.True(t, target.hasKeyInRestoreRecord(bound), "an older node would read a missing span as all keys")
-	target.upgradeAllMachines()
+	addBound := func(old []byte) ([]byte, *pb.Error) { // The record is then that of cluster version 5.
+		record := new(backuppb.RestoreRecord)
+		require.NoError(t, record.UnmarshalVT(old))
+		record.Restore.StaleSpans[0].Span = &pb.Span{Start: bound}
+		return shardpb.MustMarshal(record), nil
+	}
+	gateway := target.machines[0].node
+	gateway.Loop.Post(func() {
+		gateway.Directory.UpdateSetting("restore", addBound, func(failure *pb.Error) { require.Nil(t, failure) })
+	})
+	require.True(t, target.runUntil(func() bool { return target.hasKeyInRestoreRecord(bound) }, time.Minute))
 	require.True(t, target.runUntil(func() bool { return !target.hasKeyInRestoreRecord(bound) }, time.Minute))
 }
 

@@ -44,12 +44,7 @@ func startLongHistoryClusterWithOptions(t *testing.T, options Options, files map
 }
 
 func startLongHistorySource(t *testing.T) *backupCluster {
-	return startLongHistorySourceAtVersion(t, 0)
-}
-
-// startLongHistorySourceAtVersion uses the latest cluster version if clusterVersion is zero.
-func startLongHistorySourceAtVersion(t *testing.T, clusterVersion uint32) *backupCluster {
-	source := startLongHistoryClusterWithOptions(t, Options{Seed: 1, ClusterVersion: clusterVersion}, map[string][]byte{}, time.Time{})
+	source := startLongHistoryClusterWithOptions(t, Options{Seed: 1}, map[string][]byte{}, time.Time{})
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 	source.waitForCoverage(source.putRow())
 	return source
@@ -181,23 +176,6 @@ func TestDefaultRestoreIsRefusedWhileASuccessorHasNoFile(t *testing.T) {
 	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
 	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
 	require.Equal(t, source.scanAllRows(), target.scanAllRows())
-}
-
-func TestDefaultRestoreIsRefusedWhileASuccessorAtClusterVersion4HasNoBase(t *testing.T) {
-	t.Parallel()
-	source := startLongHistorySourceAtVersion(t, 4)
-	source.failSuccessorFiles("bases/")
-	source.giveUp(func() {}, source.machines[:2], source.machines[2:])
-	expected := source.scanAllRows()
-	source.putKeys(5)
-	source.runFor(maxBackupLag)
-	require.True(t, slices.ContainsFunc(source.readRepository(source.store.Files).State.Catalog.Runs, func(run *backuppb.Run) bool {
-		return repository.Stream(run.Stream).GetWriterID() == source.successor.plan.SuccessorId
-	}), "the successor has no change file")
-	target := source.startNextCluster()
-	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
-	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
-	require.Equal(t, expected, target.scanAllRows())
 }
 
 func TestHoldThatATakeOverHasShortenedReturnsWithALaterBase(t *testing.T) {

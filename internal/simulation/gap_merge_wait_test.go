@@ -15,13 +15,6 @@ import (
 	"github.com/wilvane/tidemark/internal/node"
 )
 
-func (cluster *backupCluster) finalizeNewRelease() {
-	cluster.requireSuccess("the finalization", func(done func(*pb.Error)) {
-		cluster.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.FinalizeVersion(newRelease, nil, done) })
-	})
-	cluster.runFor(2 * time.Second)
-}
-
 // mergeAfterUploadOutage requests the merge of two data shards, calls runSteps and ends the outage. It repeats a refused request.
 func (cluster *backupCluster) mergeAfterUploadOutage(runSteps func()) {
 	isMerged := len(cluster.listDataShards()) == 1 || cluster.tryMerge() == nil

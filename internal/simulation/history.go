@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // history records the clients' calls for the checker.
@@ -181,11 +180,6 @@ func convertRow(row *pb.Row) checker.Row {
 	return checker.Row{Key: string(row.Key), Value: checker.HashValue(restorePlaceholder(row)), Timestamp: row.Timestamp}
 }
 
-// hasOrderedReads reports whether every latest read of the run must be strict.
-func (cluster *cluster) hasOrderedReads() bool {
-	return version.OrderedReads.IsEnabled(cluster.firstRelease)
-}
-
 // runRead makes and records one get, or every page of one scan. done gets the first error, or nil.
 func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
 	cluster, history := client.cluster, &client.cluster.history
@@ -194,7 +188,7 @@ func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
 		record.Span, record.Timestamp, record.Replica = checker.NewKeySpan(string(get.Key)), get.ReadTimestamp, get.ReplicaNodeId
 	} else {
 		record.Span, record.Timestamp, record.Replica = convertSpan(scan.Span), scan.ReadTimestamp, scan.ReplicaNodeId
-		record.IsReverse, record.IsStrict = scan.Reverse, scan.ReadTimestamp == 0 && (scan.Strict || cluster.hasOrderedReads())
+		record.IsReverse, record.IsStrict = scan.Reverse, scan.ReadTimestamp == 0
 	}
 	record.IsLatest = record.Timestamp == 0
 	history.activeCount++

@@ -41,7 +41,7 @@ func (client *client) runMultiGet(request *pb.MultiGetRequest) {
 		rows, keys := whole.Rows, slices.CompactFunc(slices.SortedFunc(slices.Values(request.Keys), bytes.Compare), bytes.Equal)
 		for index, key := range keys {
 			record := whole
-			if record.IsStrict = index == 0 && whole.IsLatest && (request.Strict || cluster.hasOrderedReads()); record.IsStrict {
+			if record.IsStrict = index == 0 && whole.IsLatest; record.IsStrict {
 				for _, other := range keys[1:] {
 					record.OtherSpans = append(record.OtherSpans, checker.NewKeySpan(string(other)))
 				}

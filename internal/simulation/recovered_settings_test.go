@@ -11,7 +11,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // No log has the revocation, and the cluster has no repository. The nodes' copies of the directory have it.
@@ -36,7 +35,7 @@ func TestRecoveryKeepsARevocationThatOnlyCopiesOfTheDirectoryHave(t *testing.T) 
 // The directory has no checkpoint since the upgrade, and only the first shard has one with the policy.
 func TestPoliciesAreComparedAfterARecoveryThatLostTheClusterVersion(t *testing.T) {
 	t.Parallel()
-	scenario := &scenario{t: t, cluster: newCluster(Options{Seed: 1, ClusterVersion: oldestRelease})}
+	scenario := &scenario{t: t, cluster: newCluster(Options{Seed: 1, ClusterVersion: baselineRelease})}
 	scenario.parameters = getScenarioParameters()
 	scenario.shardCount, scenario.givesUpEntries = 2, true
 	scenario.startMachines()
@@ -60,7 +59,7 @@ func TestPoliciesAreComparedAfterARecoveryThatLostTheClusterVersion(t *testing.T
 	scenario.runFor(3 * time.Second)
 	scenario.recoverAmong(scenario.machines)
 	scenario.runFor(10 * time.Second)
-	require.False(t, version.RetentionPolicies.IsEnabled(gateway.node.Directory.GetClusterVersion()))
+	require.EqualValues(t, baselineRelease, gateway.node.Directory.GetClusterVersion())
 	require.Contains(t, scenario.tryFinishRecovery(gateway).GetMessage(), "only some shards")
 }
 

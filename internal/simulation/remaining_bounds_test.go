@@ -22,14 +22,13 @@ func startBeforeBoundPrefixes(t *testing.T) *scenario {
 	return &scenario{cluster, t, cluster.newClient(true, 3*time.Second)}
 }
 
+// upgradeAllMachines stops all machines at once, and starts them with the new release.
 func (scenario *scenario) upgradeAllMachines() {
 	for _, target := range scenario.machines {
 		target.installRelease(newRelease)
-		scenario.runFor(5 * time.Second)
 	}
-	scenario.runOnAnyNode(scenario.finalizeUpgrade)
-	isFinalized := func() bool { return scenario.machines[0].node.Directory.GetClusterVersion() == newRelease }
-	require.True(scenario.t, scenario.waitUntil(isFinalized, time.Minute))
+	scenario.runFor(2 * time.Second)
+	scenario.requireProgress(scenario.findProblem)
 }
 
 // An operator has chosen both bounds. The first was the key of a row, and the second, whose shard has also had a deletion, never was.

@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/transport"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // delayRPCs delays the requests and responses that slow sends or receives. Its leaderships stay.
@@ -74,51 +73,6 @@ func TestReadsOfASlowLeaderSuspendAnotherShardForAtMostHalfOfTheTime(t *testing.
 			require.LessOrEqual(t, share, 0.5)
 		})
 	}
-}
-
-// The gateway cannot reach the directory after its restart, so it does not learn the cluster version.
-func TestRestartedGatewaySuspendsNothingBelowClusterVersion5(t *testing.T) {
-	for name, read := range listLatestReads() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			scenario := startScenarioAtVersion(t, uint32(version.OrderedReads)-1)
-			gateway := scenario.machines[4]
-			hasSuspended := false
-			scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
-				// An earlier release knows only the other operation of a request.
-				request := decodeShardRequest(channel, payload)
-				hasSuspended = hasSuspended || request.GetSuspensionStep() != nil && !request.GetReadTimestamp
-				const kindRequest, serviceMethodID, relayMethodID = 1, 32, 34
-				return channel != transport.ChannelRPC || from != gateway.id || payload[0] != kindRequest ||
-					payload[1] != serviceMethodID && payload[1] != relayMethodID
-			})
-			gateway.kill(time.Millisecond)
-			scenario.runFor(time.Second)
-			stopPuts := scenario.startPuts(scenario.machines[1], 1)
-			for range 20 {
-				require.Nil(t, scenario.serveOnGateway(gateway, read).Error)
-			}
-			stopPuts()
-			require.False(t, gateway.node.Directory.IsSynced())
-			require.NotZero(t, gateway.node.Coordinator.GetStats().SuspendingReadCount)
-			require.False(t, hasSuspended)
-		})
-	}
-}
-
-// startScenarioAtVersion is startTwoShardScenario for an earlier cluster version.
-func startScenarioAtVersion(t *testing.T, clusterVersion uint32) *scenario {
-	cluster := newCluster(Options{Seed: 1, ClusterVersion: clusterVersion, Log: getEventWriter()})
-	cluster.parameters = getScenarioParameters()
-	cluster.parameters.shardCount = 2
-	cluster.startMachines()
-	cluster.requireProgress(cluster.findProblem)
-	cluster.runFor(time.Second)
-	scenario := &scenario{cluster, t, cluster.newClient(true, 3*time.Second)}
-	for index := range 3 {
-		scenario.transferLeader(identity.DirectoryShardID+identity.ShardID(index), scenario.machines[index])
-	}
-	return scenario
 }
 
 // The puts are outside the read, so that its check has to examine the first shard.

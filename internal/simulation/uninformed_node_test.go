@@ -18,18 +18,22 @@ func makeAddRequest() *pb.Request {
 	return &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(2), Computation: &pb.Computation{Add: new(int64(1))}}}}}
 }
 
-// runGatedCalls returns the code with which gateway answers a call of each kind that needs cluster version 3.
+func checkLatestGate(gateway *machine) *pb.Error {
+	return gateway.node.Directory.CheckGate(newRelease, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "tests")
+}
+
+// runGatedCalls returns the code with which gateway answers an add, a feed, and the check of a gate of the latest version.
 func (scenario *scenario) runGatedCalls(gateway *machine) []pb.ErrorCode {
 	startFeed := func(_ *access.Gate, done func(*pb.Error)) {
 		send := func(_ feed.Response, sent func()) { sent() }
 		request := &pb.WatchRequest{Span: makeKeySpan(1, 9), UntilTimestamp: uint64(gateway.node.Loop.GetWallTime().Add(time.Second).UnixNano())}
 		gateway.node.Feeds.StartFeed("", request, feed.Consumer{Send: send, OnEnd: done})
 	}
-	checkRetention := func(_ *access.Gate, done func(*pb.Error)) { done(gateway.node.Purges.Retention.CheckEnabled()) }
+	checkGate := func(_ *access.Gate, done func(*pb.Error)) { done(checkLatestGate(gateway)) }
 	return []pb.ErrorCode{
 		scenario.serveOnGateway(gateway, makeAddRequest()).Error.GetCode(),
 		scenario.runOnGate(gateway, startFeed).GetCode(),
-		scenario.runOnGate(gateway, checkRetention).GetCode(),
+		scenario.runOnGate(gateway, checkGate).GetCode(),
 	}
 }
 
@@ -63,7 +67,7 @@ func TestJoiningNodeRefusesNoFeatureForGood(t *testing.T) {
 	require.NoError(t, joining.disk.Remove(dataDirectory+"/directory-cache"))
 	scenario.dropDirectoryCalls(joining)
 	scenario.runFor(3 * time.Second)
-	require.Equal(t, []pb.ErrorCode{codeUnavailable, codeUnavailable, codeUnavailable}, scenario.runGatedCalls(joining))
+	require.Equal(t, codeUnavailable, checkLatestGate(joining).GetCode())
 	_, failure := joining.node.Directory.FindClusterVersion()
 	require.Equal(t, codeUnavailable, failure.GetCode())
 
@@ -75,7 +79,7 @@ func TestJoiningNodeRefusesNoFeatureForGood(t *testing.T) {
 // A real node of that release would have discarded the fields that it does not know.
 func TestRemovedNodeOfAnEarlierReleaseForwardsNoWriteAfterAFinalization(t *testing.T) {
 	t.Parallel()
-	cluster := newCluster(Options{Seed: 1, ClusterVersion: oldestRelease})
+	cluster := newCluster(Options{Seed: 1, ClusterVersion: baselineRelease})
 	cluster.parameters = getScenarioParameters()
 	addSixthMachine(&cluster.parameters)
 	cluster.startMachines()

@@ -11,29 +11,24 @@ import (
 	"github.com/wilvane/tidemark/internal/backup/repository"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
-// startUnfinalizedSource runs the new release below the gate of log gaps. The data shard is on machines 0 to 2, and the directory on 3 to 5.
+// startUnfinalizedSource runs a release below the gate of log gaps. The data shard is on machines 0 to 2, and the directory on 3 to 5.
 func startUnfinalizedSource(t *testing.T) *backupCluster {
-	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
+	source := startBackupClusterAtVersion(t, lastOldRelease, configureSevenMachinesWithLongHistory)
 	source.assignVoters(identity.DirectoryShardID, 3, 4, 5)
 	source.assignVoters(firstShard, 0, 1, 2)
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 	source.waitForCoverage(source.putKeys(1, 2))
-	for _, upgraded := range source.machines {
-		upgraded.installRelease(newRelease)
-		source.runFor(2 * time.Second)
-	}
+	source.runFor(14 * time.Second)
 	return source
 }
 
 // returnToUnfinalizedDisks loses a purge and the row 3. If delaysDirectory is set, the directory has no quorum until machine 5 starts.
 func (cluster *backupCluster) returnToUnfinalizedDisks(delaysDirectory bool) (lost *pb.Purge) {
 	oldDisks := copyDisks(cluster.machines[:3])
-	cluster.finalizeNewRelease()
+	cluster.upgradeAllMachines()
 	cluster.runFor(3 * time.Second)
 	lost = cluster.commitWrite(cluster.makePurge("lost", 1))
 	cluster.waitForCoverage(cluster.putKeys(3))
@@ -82,29 +77,27 @@ func TestShardOnDisksFromBeforeTheFinalizationRecordsItsGap(t *testing.T) {
 }
 
 func TestShardOnUnfinalizedDisksContinuesNoLostWritesWithoutTheDirectory(t *testing.T) {
-	for name, failsLedger := range map[string]bool{"with the ledger": false, "with an unreadable ledger": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			source := startUnfinalizedSource(t)
-			source.returnToUnfinalizedDisks(true)
-			if failsLedger {
-				source.failFiles("checkpoints")
-			}
-			source.putKeys(4)
-			source.runFor(maxBackupLag)
-			source.store.InjectError = nil
-			target := source.startNextCluster()
-			target.completeRestore(nil, false)
-			require.True(t, target.hasRow(target.machines[0], 3))
-			require.False(t, target.hasRow(target.machines[0], 4))
-		})
-	}
+	t.Parallel()
+	source := startUnfinalizedSource(t)
+	source.returnToUnfinalizedDisks(true)
+	source.putKeys(4)
+	source.runFor(maxBackupLag)
+	target := source.startNextCluster()
+	require.ErrorContains(t, target.tryRestore(new(pb.RestoreClusterRequest)), "--allow-stale")
+	target.completeRestore(&pb.RestoreSource{AllowStale: true}, false)
+	require.True(t, target.hasRow(target.machines[0], 3))
+	require.False(t, target.hasRow(target.machines[0], 4))
 }
 
 func TestUnfinalizedClusterContinuesItsChangeFilesWithoutTheDirectory(t *testing.T) {
 	t.Parallel()
 	source := startUnfinalizedSource(t)
-	source.restartOnDisks(func() { source.machines[5].powerOff(forever) })
+	source.restartOnDisks(func() {
+		source.machines[5].powerOff(forever)
+		for _, upgraded := range source.machines {
+			upgraded.maxVersion = newRelease
+		}
+	})
 	commit := source.putKeys(4)
 	source.runFor(maxBackupLag)
 	require.False(t, source.machines[0].node.Directory.IsSynced())
@@ -123,5 +116,5 @@ func TestShardOnUnfinalizedDisksKeepsItsGapThroughARestart(t *testing.T) {
 	}
 	source.runFor(5 * time.Second)
 	source.restartOnDisks(func() {})
-	assert.False(knownbug.ExpectFailure(t, "unfinalized-disks-record-no-gap"), source.isLostRowRestored())
+	assert.False(t, source.isLostRowRestored())
 }

@@ -12,16 +12,11 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/node"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
-func TestMergeBeforeTheFinalizationKeepsOneBackupPeriod(t *testing.T) {
+func TestMergeAcrossARaiseKeepsOneBackupPeriod(t *testing.T) {
 	t.Parallel()
-	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
-	for _, upgraded := range source.machines {
-		upgraded.installRelease(newRelease)
-		source.runFor(2 * time.Second)
-	}
+	source := startBackupClusterAtVersion(t, lastOldRelease, configureSevenMachinesWithLongHistory)
 	source.splitAt(4)
 	shards := source.listDataShards()
 	source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
@@ -34,26 +29,16 @@ func TestMergeBeforeTheFinalizationKeepsOneBackupPeriod(t *testing.T) {
 	source.failFiles("changes/") // The merged shard must write the time of the gap.
 	source.machines[3].start()
 	source.putKeys(2, 7)
-	source.mergeAfterUploadOutage(source.finalizeNewRelease)
+	source.mergeAfterUploadOutage(source.upgradeAllMachines)
 	source.requireRestorableRows()
 	periods := repository.ComputeCoverage(source.readRepository(source.store.Files).State.Catalog, keyspan.Span{}).Periods
 	assert.Len(t, periods, 1)
 }
 
-// A merge that cannot wait drops the source's unlogged gap, so only the target's keeps its lost writes out of a restore.
-func TestShardsOnOldDisksThatMergeBeforeTheFinalizationMixNoRestore(t *testing.T) {
-	for name, isErasureDue := range map[string]bool{"the merge waits": false, "an erasure needs the merge": true} {
-		t.Run(name, func(t *testing.T) { mergeUnfinalizedShardsOnOldDisks(t, isErasureDue) })
-	}
-}
-
-func mergeUnfinalizedShardsOnOldDisks(t *testing.T, isErasureDue bool) {
+// The merge waits for the change files, so the raise still finds both gaps in the logs.
+func TestShardsOnOldDisksThatMergeAcrossARaiseMixNoRestore(t *testing.T) {
 	t.Parallel()
-	source := startBackupClusterAtVersion(t, uint32(version.LogGaps)-1, configureSevenMachinesWithLongHistory)
-	for _, upgraded := range source.machines {
-		upgraded.installRelease(newRelease)
-		source.runFor(2 * time.Second)
-	}
+	source := startBackupClusterAtVersion(t, lastOldRelease, configureSevenMachinesWithLongHistory)
 	source.splitAt(4)
 	source.assignVoters(identity.DirectoryShardID, 0, 1, 2)
 	for _, descriptor := range source.listDataShards() {
@@ -61,9 +46,6 @@ func mergeUnfinalizedShardsOnOldDisks(t *testing.T, isErasureDue bool) {
 	}
 	requireCall(source.scenario, func(gateway *node.Node, done func(*pb.BackupStatus, *pb.Error)) { requestSchedule(gateway, 0, 0, done) })
 	source.waitForCoverage(source.putKeys(1, 6))
-	if isErasureDue {
-		source.makeBoundDue()
-	}
 	oldDisks := copyDisks(source.machines[3:6])
 	source.waitForCoverage(source.putKeys(7))
 	source.failFiles("changes/") // The merged shard must write the time of the gap.
@@ -75,11 +57,7 @@ func mergeUnfinalizedShardsOnOldDisks(t *testing.T, isErasureDue bool) {
 		source.replication = replicationModel{resetCount: source.replication.resetCount + 1}
 	})
 	source.putKeys(2, 8)
-	if isErasureDue {
-		source.runFor(source.getMaxGapWait())
-		require.Nil(t, source.tryMerge())
-	}
-	source.mergeAfterUploadOutage(source.finalizeNewRelease)
+	source.mergeAfterUploadOutage(source.upgradeAllMachines)
 	source.runFor(30 * time.Second)
 	require.False(t, source.hasRow(source.machines[0], 7))
 	source.requireRestorableRows()

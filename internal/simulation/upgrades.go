@@ -17,8 +17,10 @@ import (
 // A release is modelled by the highest cluster version that its nodes support.
 const (
 	newRelease = version.LatestClusterVersion
-	// oldestRelease is the first that upgrades one node at a time.
-	oldestRelease = 2
+	// baselineRelease is the only one that upgrades one node at a time.
+	baselineRelease = version.BaselineClusterVersion
+	// A node below baselineRelease lacks only its raise, and the shards' behaviors. From lastOldRelease on, that suffices for the load.
+	lastOldRelease, oldestRelease = baselineRelease - 1, version.FirstClusterVersion
 )
 
 // hasUpgrade selects a quarter of the seeds, independently of their other choices.
@@ -26,7 +28,28 @@ func hasUpgrade(seed uint64) bool { return drawFeature(seed, upgradeStream, 4) }
 
 // drawOldRelease returns the release from which a seed upgrades.
 func drawOldRelease(seed uint64) uint32 {
-	return oldestRelease + rand.New(rand.NewPCG(seed, 4)).Uint32N(newRelease-oldestRelease)
+	random := rand.New(rand.NewPCG(seed, 4))
+	return drawElement(random, baselineRelease, baselineRelease, lastOldRelease, oldestRelease+random.Uint32N(lastOldRelease-oldestRelease))
+}
+
+// scheduleRaise stops all machines of an old release at once, and starts them with a later one, which raises the cluster.
+func (cluster *cluster) scheduleRaise() {
+	var delay time.Duration
+	if cluster.firstRelease == lastOldRelease {
+		delay = drawDuration(cluster.random, cluster.loadDuration/20, cluster.loadDuration/4)
+	}
+	raiseCluster := func() {
+		cluster.counts["upgrade: raises"]++
+		for _, target := range cluster.machines {
+			target.installRelease(drawElement[uint32](cluster.random, baselineRelease, newRelease))
+		}
+		cluster.scheduleUpgrade()
+	}
+	if delay == 0 {
+		raiseCluster()
+	} else {
+		cluster.world.Schedule(delay, raiseCluster)
+	}
 }
 
 // scheduleUpgrade upgrades each machine before a random time, and from then on repeats the finalization. Machines return to
@@ -64,11 +87,11 @@ func (machine *machine) installRelease(maxVersion uint32) {
 // rollBackMachine gives a random machine the old release for a part of the fault phase.
 func (cluster *cluster) rollBackMachine() {
 	target := drawElement(cluster.random, cluster.machines...)
-	if target.maxVersion == cluster.firstRelease || !cluster.isFaultPhase() {
+	if target.maxVersion == baselineRelease || !cluster.isFaultPhase() {
 		return
 	}
 	cluster.counts["upgrade: rollbacks"]++
-	target.installRelease(cluster.firstRelease)
+	target.installRelease(baselineRelease)
 	duration := drawDuration(cluster.random, cluster.loadDuration/20, cluster.loadDuration/4)
 	cluster.scheduleEnd(duration, func() { target.installRelease(newRelease) })
 }

@@ -19,7 +19,7 @@ func TestSeedsRollBackAndFinalize(t *testing.T) {
 			counts.Add(runSeeds(t, Options{Seed: seed, Faults: []Fault{FaultReset}}, 1))
 		}
 	}
-	for _, name := range []string{"upgrade: rollbacks", "upgrade: refused rollbacks", "upgrade: finalizations under faults", "checked: upgrades"} {
+	for _, name := range []string{"upgrade: raises", "upgrade: rollbacks", "upgrade: refused rollbacks", "upgrade: finalizations under faults", "checked: upgrades"} {
 		require.Positive(t, counts[name], name)
 	}
 }

@@ -53,7 +53,9 @@ type Options struct {
 	InitialShards []*pb.ShardDescriptor
 	// InitialClusterVersion is the cluster version of InitialShards.
 	InitialClusterVersion uint32
-	Budgets               Budgets
+	// MinClusterVersion is logged by each older shard before it serves.
+	MinClusterVersion uint32
+	Budgets           Budgets
 	// History is how long overwritten and deleted versions stay readable.
 	History time.Duration
 	// ErasureDeadline is how long they may stay on disk. It exceeds History.
@@ -196,6 +198,7 @@ func openFiles(options Options) (*Store, error) {
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
 		MaxReadResultBytes: options.Budgets.ReadResultBytes, Plan: options.Plan,
 		MaxProposalBytes: int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
+		MinClusterVersion: options.MinClusterVersion,
 	})
 	store.attachStorage()
 	if err := store.recoverReplicas(recovered); err != nil {
@@ -209,7 +212,7 @@ func openFiles(options Options) (*Store, error) {
 
 // Close releases the store's files. The loop and the executor must have stopped.
 func (store *Store) Close() error {
-	return errors.Join(store.log.Close(), store.engine.Close(), store.Disk.PrepareRollback())
+	return errors.Join(store.log.Close(), store.engine.Close())
 }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.

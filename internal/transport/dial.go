@@ -95,6 +95,12 @@ func (network *TCP) adoptBoot(state *peer, result *handshake) error {
 
 func (network *TCP) adoptConnection(result *handshake) error {
 	state := network.getPeer(result.peer.NodeID)
+	if check := network.options.CheckEarlierRelease; check != nil && result.protocolVersion < ProtocolVersion {
+		if err := check(state.node); err != nil {
+			network.acceptWarnings.Do(func() { network.options.Logger.Error("refused peer connection", "error", err) })
+			return err
+		}
+	}
 	if err := network.adoptBoot(state, result); err != nil {
 		return err
 	}

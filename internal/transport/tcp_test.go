@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
 	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -260,7 +261,9 @@ func TestPeerOfAnEarlierReleaseIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = connection.Write(append(encoded, 1))
 	require.NoError(t, err)
-	node.waitUntil("the refusal", func() bool { return node.log.containsText("protocol versions 1 and 7 cannot run together") })
+	node.waitUntil("the refusal", func() bool {
+		return node.log.containsText(fmt.Sprintf("protocol versions 1 and %d cannot run together", ProtocolVersion))
+	})
 }
 
 // startRawHandshake acts as node 2, up to the confirmation.

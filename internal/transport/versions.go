@@ -6,8 +6,8 @@ import "fmt"
 // run together. The version governs the encoding of one connection. A queued message may be sent on a later connection, to an
 // older release, so the contents of messages follow the cluster version instead.
 const (
-	MinProtocolVersion = ProtocolVersion
-	ProtocolVersion    = 7
+	MinProtocolVersion = 7
+	ProtocolVersion    = 8
 )
 
 // VersionRange is an inclusive range of peer protocol versions.

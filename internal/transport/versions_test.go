@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 func TestNodesSpeakTheirHighestCommonVersion(t *testing.T) {
@@ -25,4 +28,22 @@ func TestDisjointVersionRangesAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "protocol versions 13 and 11 cannot run together")
 	_, err = VersionRange{12, 13}.NegotiateVersion(VersionRange{10, 11})
 	require.ErrorContains(t, err, "protocol versions 11 and 13 cannot run together")
+}
+
+func TestOnlyAPeerOfAnEarlierReleaseIsChecked(t *testing.T) {
+	node := startNode(t, 1, func(options *TCPOptions) {
+		options.CheckEarlierRelease = func(peer identity.NodeID) error {
+			if peer == 2 {
+				return nil
+			}
+			return fmt.Errorf("node %d is too old", peer)
+		}
+	})
+	useEarlierRelease := func(options *TCPOptions) { options.versions = VersionRange{MinProtocolVersion, MinProtocolVersion} }
+	startNode(t, 3, useEarlierRelease).sendTo(node, 0, []byte("refused"))
+	node.waitUntil("the refusal", func() bool { return node.log.containsText("node 3 is too old") })
+	startNode(t, 2, useEarlierRelease).sendTo(node, 0, []byte("permitted"))
+	startNode(t, 4, nil).sendTo(node, 0, []byte("current"))
+	node.waitForMessages(2)
+	node.runOnLoop(func() { require.Nil(t, node.getPeer(3).active) })
 }

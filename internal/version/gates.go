@@ -6,6 +6,11 @@ import "fmt"
 const (
 	// FirstClusterVersion is that of every cluster that was created before gates existed.
 	FirstClusterVersion = 1
+	// BaselineClusterVersion is the lowest at which a shard serves, and the only one at which the previous release may run beside
+	// this one. An older shard or directory raises itself to it, so the gates up to it only govern the replay of stored logs.
+	BaselineClusterVersion = 6
+	// BaselineRelease is the only earlier release from which nodes upgrade one at a time.
+	BaselineRelease = "0.13.0"
 	// LatestClusterVersion is the highest version of a Gate.
 	LatestClusterVersion = 7
 )

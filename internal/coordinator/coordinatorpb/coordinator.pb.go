@@ -36,8 +36,7 @@ const (
 	SuspensionStep_KIND_RESUME SuspensionStep_Kind = 3
 	// End the suspension of a failed attempt.
 	SuspensionStep_KIND_CANCEL SuspensionStep_Kind = 4
-	// Run the other rounds on the shards of spans, and return the read's timestamp with is_ordered. The request also has
-	// get_read_timestamp, which a leader below cluster version 5 answers instead.
+	// Run the other rounds on the shards of spans, and return the read's timestamp with is_ordered.
 	SuspensionStep_KIND_COORDINATE SuspensionStep_Kind = 5
 )
 

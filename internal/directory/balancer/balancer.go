@@ -16,7 +16,6 @@ import (
 	"github.com/wilvane/tidemark/internal/placement/leadership"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -84,7 +83,7 @@ func (balancer *Balancer) Run(leaders []store.ReplicaInfo) {
 	balancer.examineMovingShards(leaders)
 	shards := slices.DeleteFunc(leaders, balancer.isUnsettled)
 	balancer.splitBySize(shards)
-	if !balancer.options.DisableMerges && version.ShardMerges.IsEnabled(balancer.options.GetClusterVersion()) {
+	if !balancer.options.DisableMerges {
 		balancer.offerMerges(shards)
 	}
 	if balancer.options.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {

@@ -139,8 +139,8 @@ const BackupSetting = "backup"
 func (catalog *Catalog) DescribeRecords(report *recovery.Report) {
 	attachment := catalog.Get(GetSettingKey(BackupSetting))
 	report.BackupAttachment, report.BackupSequence = attachment.GetSetting().GetValue(), attachment.GetSequence()
-	report.ClusterVersion = catalog.GetCluster().GetVersion()
-	if roles := catalog.Get(GetSettingKey(security.RolesSetting)); roles != nil && version.RecoveredRoles.IsEnabled(report.ClusterVersion) {
+	report.ClusterVersion = max(catalog.GetCluster().GetVersion(), version.BaselineClusterVersion)
+	if roles := catalog.Get(GetSettingKey(security.RolesSetting)); roles != nil {
 		report.Roles = &recoverypb.SettingCopy{Value: roles.Setting.GetValue(), Sequence: roles.Sequence}
 	}
 	report.NextNodeId, report.NextShardId = catalog.GetCluster().GetNextNodeId(), catalog.GetCluster().GetNextShardId()

@@ -35,6 +35,8 @@ type Options struct {
 	// DisableBalancing turns off the moves that only improve balance.
 	DisableBalancing bool
 	MaxSettingBytes  int
+	// MinClusterVersion replaces a lower cluster version in the first write.
+	MinClusterVersion uint32
 
 	Loop     env.Loop
 	Executor env.Executor

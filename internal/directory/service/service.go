@@ -170,7 +170,7 @@ func (service *Service) initialize(records []*directorypb.Record) {
 	})
 }
 
-// makeFirstWrite fences earlier services, and may found the cluster.
+// makeFirstWrite fences earlier services, and may found the cluster or raise it to the baseline's version.
 func (service *Service) makeFirstWrite(isAdopted bool, discardedKeys []catalog.Key) {
 	recoveries := service.options.Recoveries
 	service.mover.loadLayout()
@@ -195,6 +195,9 @@ func (service *Service) makeFirstWrite(isAdopted bool, discardedKeys []catalog.K
 	if !isAdopted {
 		transaction.deletedKeys = discardedKeys
 		transaction.adoptPlan(recoveries)
+	}
+	if transaction.getCluster().Version < service.options.MinClusterVersion {
+		transaction.editCluster().Version = service.options.MinClusterVersion
 	}
 	service.commit(transaction, func(isCommitted bool) {
 		if isCommitted {

@@ -2,14 +2,13 @@ package clockhistory
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // EnsureStored writes the node's copy if the cluster has no stored history. Without one, a restart of all nodes would
-// trust the wall clocks. It succeeds without a write below version.ClockHistory.
+// trust the wall clocks.
 func (tracker *Tracker) EnsureStored(done func(*pb.Error)) {
 	directory := tracker.options.Directory
-	if !version.ClockHistory.IsEnabled(directory.GetClusterVersion()) || len(directory.GetSetting(settingName)) > 0 {
+	if len(directory.GetSetting(settingName)) > 0 {
 		done(nil)
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/rpc"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -104,7 +103,6 @@ func (tracker *Tracker) runTick() {
 		options.Directory.SyncSetting(settingName, func(failure *pb.Error) {
 			tracker.isCalling, tracker.isLoaded, tracker.loadTime = false, failure == nil, options.Loop.GetMonotonicTime()
 		})
-	case !version.ClockHistory.IsEnabled(options.Directory.GetClusterVersion()):
 	case options.Directory.IsLeader():
 		tracker.storeHistory()
 	case now >= tracker.nextExchangeTime:

@@ -8,15 +8,13 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // A point delete ignores cutoffs. The first run therefore stores a cutoff of its keys, and a rerun is refused if one has a row above it.
 // The shards verify that at the commit timestamp. They only abort the write, and the next attempt's read then finds the row.
 
 func (named *namedWrite) storesKeyCutoff() bool {
-	return slices.ContainsFunc(named.write.Mutations, (*pb.Mutation).GetDelete) &&
-		version.NameCutoffs.IsEnabled(named.options.Directory.GetClusterVersion())
+	return slices.ContainsFunc(named.write.Mutations, (*pb.Mutation).GetDelete)
 }
 
 // fixKeyCutoff sets the key cutoff of the proposed claim and calls done, or responds with a failure.

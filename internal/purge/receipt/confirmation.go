@@ -6,7 +6,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -76,10 +75,7 @@ func (service *Service) insertEmptyRows(keys [][]byte, done func(*pb.Error)) {
 		done(nil)
 		return
 	}
-	count := 1
-	if version.ExtendedWrites.IsEnabled(service.options.Directory.GetClusterVersion()) {
-		count = min(len(keys), pb.MaxPreconditionCount)
-	}
+	count := min(len(keys), pb.MaxPreconditionCount)
 	write := new(pb.WriteRequest)
 	for _, key := range keys[:count] {
 		write.Mutations = append(write.Mutations, &pb.Mutation{Key: key})

@@ -4,7 +4,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Up to release 0.9.0, restores and successors stored some of the ledger's receipts without their names.
@@ -23,7 +22,7 @@ type nameRepair struct {
 func (repair *nameRepair) startPass() {
 	service, directory := repair.service, repair.service.options.Directory
 	hasCopiedReceipts := service.backups.GetRestoreTimestamp() != 0 || len(directory.GetRecoveries()) > 0
-	if repair.isStarted || !hasCopiedReceipts || !version.NameCutoffs.IsEnabled(directory.GetClusterVersion()) {
+	if repair.isStarted || !hasCopiedReceipts {
 		return
 	}
 	repair.isStarted = true

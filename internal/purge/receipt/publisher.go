@@ -91,6 +91,7 @@ func (publisher *publisher) runRound() {
 			source.storedThrough = through
 			// If this fails, the receipts stay in the state, and the next round proposes it again.
 			release := &shardpb.Command_ReleaseReceipts{ReleaseReceipts: &shardpb.ReleaseReceipts{ThroughCommitTimestamp: through}}
+			// The frozen source of a merge can be below the baseline's version.
 			if plans := publisher.service.options.Directory.GetRecoveries(); len(plans) > 0 && version.NamedRuns.IsEnabled(source.clusterVersion) {
 				release.ReleaseReceipts.RecoveryTimestamp = plans[len(plans)-1].StartTimestamp
 			}

@@ -8,7 +8,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 const (
@@ -30,7 +29,7 @@ type replacement struct {
 // startReplacement runs on the directory's leader. Each step is idempotent, so a failure is left to the next period.
 func (service *Service) startReplacement() {
 	directory := service.options.Directory
-	if service.isReplacing || !version.RetentionPolicies.IsEnabled(directory.GetClusterVersion()) {
+	if service.isReplacing {
 		return
 	}
 	service.isReplacing = true

@@ -3,7 +3,6 @@
 package retention
 
 import (
-	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -15,7 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/limit"
 	"github.com/wilvane/tidemark/internal/purge/seal"
 	"github.com/wilvane/tidemark/internal/shard/retentionset"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // Service changes policies for the calls that its node receives. It belongs to the node's loop.
@@ -25,13 +23,6 @@ type Service struct {
 	Coordinator *coordinator.Coordinator
 	Seals       *seal.Service
 	Limits      *limit.Checker
-	// CheckGate is that of directory.Directory.
-	CheckGate func(gate version.Gate, code pb.ErrorCode, features string) *pb.Error
-}
-
-// CheckEnabled fails until the cluster has the version of retention policies.
-func (service *Service) CheckEnabled() *pb.Error {
-	return service.CheckGate(version.RetentionPolicies, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "retention policies")
 }
 
 // Change is one call that sets or removes a policy.
@@ -47,7 +38,7 @@ type Change struct {
 // ChangePolicy applies call to all shards of its span or to none.
 func (service *Service) ChangePolicy(call Change, done func(*pb.ChangeRetentionResponse, *pb.Error)) {
 	request := call.Request
-	if refusal := cmp.Or(service.CheckEnabled(), pb.RequireFence(request)); refusal != nil {
+	if refusal := pb.RequireFence(request); refusal != nil {
 		done(nil, refusal)
 		return
 	}
@@ -119,14 +110,9 @@ func (service *Service) getLatestTime() hlc.Timestamp {
 	return now
 }
 
-// checkLimits applies the limits of a purge to the keys of span that no inner policy governs. Before version.InnerPolicyFences
-// it measures all of span, because an inner policy could be removed before the change commits.
+// checkLimits applies the limits of a purge to the keys of span that no inner policy governs.
 func (service *Service) checkLimits(span *pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
 	parts := service.Coordinator.SkipLostSpans(span)
-	if service.CheckGate(version.InnerPolicyFences, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "limits without inner policies") != nil {
-		service.Limits.CheckPolicyLimits(parts, cutoff, done)
-		return
-	}
 	var policySpans []keyspan.Span
 	var addPage func([]*pb.RetentionPolicy, *coordinator.RetentionCursor, *pb.Error)
 	addPage = func(policies []*pb.RetentionPolicy, next *coordinator.RetentionCursor, failure *pb.Error) {

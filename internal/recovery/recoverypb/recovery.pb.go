@@ -261,7 +261,7 @@ type Report struct {
 	BackupReference []byte `protobuf:"bytes,34,opt,name=backup_reference,json=backupReference,proto3" json:"backup_reference,omitempty"`
 	// The node's copy of the directory's setting with the roles. Unset before cluster version 5.
 	Roles *SettingCopy `protobuf:"bytes,35,opt,name=roles,proto3" json:"roles,omitempty"`
-	// That of the node's copy of the directory. Zero from a release before 0.11.0.
+	// That of the node's copy of the directory, and from release 0.14.0 at least 6. Zero from a release before 0.11.0.
 	ClusterVersion uint32 `protobuf:"varint,36,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

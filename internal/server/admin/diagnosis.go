@@ -6,7 +6,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server/guard"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 var diagnosisMethods = guard.Methods{
@@ -28,10 +27,6 @@ func (service *diagnosisService) ListBusiestPrefixes(ctx context.Context, reques
 // ListBusiestPrefixes implements the method of that name.
 func (server *Server) ListBusiestPrefixes(ctx context.Context, request *pb.ListBusiestPrefixesRequest) (*pb.ListBusiestPrefixesResponse, error) {
 	return guard.CallOnLoop(ctx, server.Loop, func(done func(*pb.ListBusiestPrefixesResponse, *pb.Error)) {
-		if refusal := server.Node.Directory.CheckGate(version.RequestSamples, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "samples"); refusal != nil {
-			done(nil, refusal)
-		} else {
-			server.Node.HotSpans.ListBusiestPrefixes(request, done)
-		}
+		server.Node.HotSpans.ListBusiestPrefixes(request, done)
 	})
 }

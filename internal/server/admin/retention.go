@@ -102,10 +102,6 @@ func (server *Server) ListRetention(ctx context.Context, request *pb.ListRetenti
 	}
 	var next *coordinator.RetentionCursor
 	policies, err := guard.CallOnLoop(ctx, server.Loop, func(done func([]*pb.RetentionPolicy, *pb.Error)) {
-		if refusal := server.Node.Purges.Retention.CheckEnabled(); refusal != nil {
-			done(nil, refusal)
-			return
-		}
 		server.Node.Coordinator.ListRetention(cursor, func(policies []*pb.RetentionPolicy, remaining *coordinator.RetentionCursor, failure *pb.Error) {
 			next = remaining
 			done(policies, failure)

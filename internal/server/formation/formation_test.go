@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 func newProbeResults(count int) (addresses []string, results []probeResult) {
@@ -21,7 +22,7 @@ func newProbeResults(count int) (addresses []string, results []probeResult) {
 	}
 	for index, address := range addresses {
 		results = append(results, probeResult{address: address,
-			response: &pb.ProbeResponse{Token: fmt.Sprint("token-", index), Address: address, JoinAddresses: addresses}})
+			response: &pb.ProbeResponse{Token: fmt.Sprint("token-", index), Address: address, JoinAddresses: addresses, MaxVersion: version.BaselineClusterVersion}})
 	}
 	return addresses, results
 }
@@ -107,4 +108,11 @@ func TestUpgradeKeepsAStoredReplicationFactor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, identityFormatVersion, opened.FormatVersion)
 	require.Equal(t, stored.ReplicationFactor, opened.ReplicationFactor)
+}
+
+func TestFounderBelowTheBaselineIsRefused(t *testing.T) {
+	addresses, results := newProbeResults(5)
+	results[2].response.MaxVersion--
+	_, err := planFounding(addresses, results)
+	require.ErrorContains(t, err, "host-2:1, whose release is older than "+version.BaselineRelease)
 }

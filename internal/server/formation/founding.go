@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/version"
 )
 
 const maxFounderCount = pb.DefaultReplicationFactor
@@ -134,6 +135,9 @@ func planFounding(joinAddresses []string, results []probeResult) (*directory.Fou
 		}
 		if !slices.Equal(response.JoinAddresses, joinAddresses) {
 			return nil, fmt.Errorf("%w for %s, whose --join is %v instead of %v", errNotYet, result.address, response.JoinAddresses, joinAddresses)
+		}
+		if response.MaxVersion < version.BaselineClusterVersion {
+			return nil, fmt.Errorf("%w for %s, whose release is older than %s", errNotYet, result.address, version.BaselineRelease)
 		}
 		if response.FoundingRefusal != "" {
 			return nil, fmt.Errorf("%w for %s: %s", errNotYet, result.address, response.FoundingRefusal)

@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/server/backend"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 const minExchangeDelay, maxExchangeDelay = 500 * time.Millisecond, 5 * time.Second
@@ -78,7 +79,7 @@ func (server *Server) ExchangeAddresses(ctx context.Context) {
 
 // CheckJoinAddresses tells the transport where the nodes at the --join addresses and their callers are,
 // so that a cluster finds itself even if every address has changed. It returns an error if other nodes
-// answer there, and all of them belong to another cluster, or if one serves a successor.
+// answer there, and all of them belong to another cluster, or if one serves a successor or fails checkPeerRelease.
 func (server *Server) CheckJoinAddresses(ctx context.Context) error {
 	stored := server.identity.Load()
 	request := &pb.ProbeRequest{ClusterId: uint64(stored.ClusterID), NodeId: uint32(stored.NodeID)}
@@ -92,6 +93,9 @@ func (server *Server) CheckJoinAddresses(ctx context.Context) error {
 				errExcluded, result.address, response.ClusterId, stored.ClusterID, server.options.DataDirectory)
 		case slices.Contains(server.Node.Directory.GetRecoveries().ListPredecessorIDs(), response.ClusterId): // It may be about to follow.
 		case response.ClusterId == uint64(stored.ClusterID):
+			if err := server.checkPeerRelease(ctx, response); err != nil {
+				return err
+			}
 			isPeer := response.Token != stored.Token
 			hasPeer = hasPeer || isPeer
 			server.Loop.Post(func() {
@@ -114,4 +118,16 @@ func (server *Server) CheckJoinAddresses(ctx context.Context) error {
 		return nil
 	}
 	return mismatch
+}
+
+// checkPeerRelease fails if this node is in a rolling upgrade from anything but the finalized baseline. A node that a raised
+// cluster has left behind does not stop this one: the transport refuses it.
+func (server *Server) checkPeerRelease(ctx context.Context, peer *pb.ProbeResponse) error {
+	if peer.ProtocolVersion >= transport.ProtocolVersion {
+		return nil
+	}
+	refusal, _ := backend.ReadOnLoop(ctx, server.Loop, func() error {
+		return server.Node.Directory.CheckFinalized(identity.NodeID(peer.NodeId))
+	})
+	return refusal // If the loop is slow, the transport still refuses peer.
 }

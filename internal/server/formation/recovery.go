@@ -1,6 +1,7 @@
 package formation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,6 @@ import (
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/version"
 )
-
-// lastUnreportedClusterVersion is assumed for a sender that states no version. It is that of release 0.9.0, whose plans later releases have extended.
-const lastUnreportedClusterVersion = 3
 
 // ErrRestart ends a Server whose recovery state has changed. Run then starts another in the same process.
 var ErrRestart = errors.New("the node restarts for a recovery")
@@ -93,8 +91,9 @@ func (service *recoveryService) Step(ctx context.Context, request *recovery.Requ
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
 	}
 	// The sender makes the plan, so it must know all that the logs can contain. Refusing its survey too keeps it from freezing any node.
-	senderVersion := max(request.MaxClusterVersion, lastUnreportedClusterVersion)
-	if err := directory.CheckPinnedVersion(osfs.NewReadOnly(), server.options.DataDirectory, senderVersion); err != nil {
+	senderVersion := request.MaxClusterVersion
+	if err := cmp.Or(version.CheckSupport(version.BaselineClusterVersion, senderVersion),
+		directory.CheckPinnedVersion(osfs.NewReadOnly(), server.options.DataDirectory, senderVersion)); err != nil {
 		return nil, pb.NewInvalidError("run 'tidemark recover' with the command of release %s or later: %v", version.Release, err)
 	}
 	if len(request.BackupAttachment) > 0 {

@@ -113,7 +113,7 @@ func TestLogVolumeHasItsOwnBallastAndKeepsPartOfItForAStart(t *testing.T) {
 	require.EqualValues(t, testLogBytes/8, writeUntilFull(t, system.newAllocator().WrapFS(system), "/data/log/third", permitWrite))
 }
 
-func TestBallastIsRefilledAndRemoved(t *testing.T) {
+func TestBallastIsRefilled(t *testing.T) {
 	system, allocator := startAllocator(t)
 	getBallastBytes := func(directory string) uint64 {
 		usage, err := system.GetDiskUsage(directory)
@@ -121,8 +121,7 @@ func TestBallastIsRefilledAndRemoved(t *testing.T) {
 		return usage.BallastBytes
 	}
 	expectedBytes := getBallastBytes("/data")
-	require.NoError(t, allocator.RemoveBallasts())
-	require.Zero(t, getBallastBytes("/data")+getBallastBytes("/data/log"))
+	require.NoError(t, system.ResizeBallast("/data", 0))
 	require.NoError(t, system.ResizeBallast("/data/tables", blockBytes))
 	refillBallasts(t, allocator)
 	require.Equal(t, expectedBytes, getBallastBytes("/data"))

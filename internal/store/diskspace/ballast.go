@@ -46,14 +46,6 @@ func (allocator *Allocator) RefillBallasts() (Measurement, error) {
 	return allocator.summarizeVolumes(volumes), nil
 }
 
-// RemoveBallasts blocks on I/O.
-func (allocator *Allocator) RemoveBallasts() (err error) {
-	for _, directory := range allocator.directories {
-		err = errors.Join(err, allocator.fileSystem.ResizeBallast(directory, 0))
-	}
-	return err
-}
-
 // retryWithBallast repeats an operation on path that has returned failure, if that is ENOSPC. Before each attempt it releases part
 // of the ballast: first byteCount, because another program may take any excess, and then twice as much each time.
 func (allocator *Allocator) retryWithBallast(failure error, path string, byteCount int, operation func() error) error {

@@ -210,7 +210,7 @@ func (check *AdoptionCheck) evaluateHashes(descriptor *pb.ShardDescriptor, attem
 	case len(differingNodes) > 0:
 		attempt.conflict = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the rows of shard %d on node %d differ from those on nodes %v, so one of them was upgraded with a file of another cluster; "+
-				"see docs/upgrades.md", descriptor.Id, options.NodeID, differingNodes)
+				"see 'Files without an owner' in CHANGELOG.md", descriptor.Id, options.NodeID, differingNodes)
 		options.Logger.Error("the node serves no client of a shard", "error", attempt.conflict)
 	case answerCount == voterCount:
 		check.matchedByAll.addShard(descriptor)

@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/store/diskspace"
 	"github.com/wilvane/tidemark/internal/store/volume"
-	"github.com/wilvane/tidemark/internal/version"
 )
 
 // DiskMonitor frees and measures the space of the node's volumes, and reports their health.
@@ -53,14 +52,6 @@ func (monitor *DiskMonitor) ReclaimFiles() {
 		monitor.isReclaiming = false
 		monitor.RecordDiskUsage(measurement)
 	})
-}
-
-// PrepareRollback removes the ballasts while the next start may be that of a release which cannot use them. It blocks on I/O.
-func (monitor *DiskMonitor) PrepareRollback() error {
-	if known := monitor.scheduler.clusterVersion; known == 0 || version.PersistentBallast.IsEnabled(known) {
-		return nil
-	}
-	return monitor.RemoveBallasts()
 }
 
 // RecordDiskUsage makes the replicas refuse what measurement leaves no space for.

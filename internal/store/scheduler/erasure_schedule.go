@@ -8,7 +8,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -53,15 +52,7 @@ func (schedule *ErasureSchedule) IsGCSuspended(id identity.ShardID) bool {
 
 // newAdvance returns the command with which a leader requests threshold. Reads below that need read-held, even if GC is suspended.
 func (schedule *ErasureSchedule) newAdvance(local Shard, threshold hlc.Timestamp) *shardpb.AdvanceGC {
-	state, isSuspended := local.Replica.GetState(), schedule.IsGCSuspended(local.ID)
-	if !isSuspended || version.SuspendedGC.IsEnabled(state.ClusterVersion) {
-		return &shardpb.AdvanceGC{Threshold: uint64(threshold), KeepsVersions: isSuspended}
-	}
-	// Under a hold the request has no effect, except that it tells the held versions from the history.
-	if max(state.GCPolicy.GetHeldTimestamp(local.Span), schedule.policy.Load().GetHeldTimestamp(local.Span)) > state.GetReadThreshold() {
-		threshold = min(threshold, max(state.GetReadThreshold(), 1)-1)
-	}
-	return &shardpb.AdvanceGC{Threshold: uint64(threshold)}
+	return &shardpb.AdvanceGC{Threshold: uint64(threshold), KeepsVersions: schedule.IsGCSuspended(local.ID)}
 }
 
 // GetHistory is safe for concurrent use.

@@ -7,7 +7,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/version"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
 
@@ -31,8 +30,7 @@ func (schedule *ErasureSchedule) SetClusterWatermarks(cluster watermark.Map) {
 // getBoundWatermark returns AdvanceGC.ErasedThrough. It is zero if a merge may add other keys before the command is applied.
 func (schedule *ErasureSchedule) getBoundWatermark(local Shard) hlc.Timestamp {
 	state := local.Replica.GetState()
-	if len(state.RemovedBounds)+len(state.LogGaps) == 0 || !version.BoundWatermarks.IsEnabled(state.ClusterVersion) ||
-		state.Merge != nil || local.Replica.HasUnappliedChange() {
+	if len(state.RemovedBounds)+len(state.LogGaps) == 0 || state.Merge != nil || local.Replica.HasUnappliedChange() {
 		return 0
 	}
 	return state.GetBoundWatermark(schedule.clusterWatermarks)
